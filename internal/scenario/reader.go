@@ -1,0 +1,246 @@
+package scenario
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/textfile"
+)
+
+// maxLineBytes admits a limit event that names each of MaxCellCount cells.
+const maxLineBytes = 16 << 20
+
+// Reader parses a scenario one line at a time, in constant memory.
+type Reader struct {
+	// Fleet is the scenario's first line.
+	Fleet Fleet
+
+	name       string
+	scanner    *bufio.Scanner
+	closer     io.Closer
+	lineNumber int
+	order      orderChecker
+}
+
+// Open opens a plain or gzip-compressed scenario file and reads its fleet line.
+// A relative tle_file is looked up beside the scenario and then in the working
+// directory; Fleet holds its absolute path.
+func Open(path string) (*Reader, error) {
+	file, err := textfile.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := NewReader(file, path)
+	if err == nil && reader.Fleet.Orbits != nil && reader.Fleet.Orbits.TLEFile != "" {
+		reader.Fleet.Orbits.TLEFile, err = resolvePath(filepath.Dir(path), reader.Fleet.Orbits.TLEFile)
+	}
+	if err != nil {
+		file.Close()
+		return nil, err
+	}
+	reader.closer = file
+	return reader, nil
+}
+
+func resolvePath(scenarioDirectory, path string) (string, error) {
+	adjacentPath := filepath.Join(scenarioDirectory, path)
+	if _, err := os.Stat(adjacentPath); err == nil && !filepath.IsAbs(path) {
+		path = adjacentPath
+	}
+	return filepath.Abs(path)
+}
+
+// NewReader reads the fleet line from source. Errors begin with name.
+func NewReader(source io.Reader, name string) (*Reader, error) {
+	reader := &Reader{name: name, scanner: bufio.NewScanner(textfile.NewReader(source)), closer: io.NopCloser(nil)}
+	reader.scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
+	line, err := reader.readLine()
+	if err == io.EOF {
+		return nil, fmt.Errorf("%s: the file is empty, expected a fleet line", name)
+	}
+	if err == nil {
+		reader.Fleet, err = parseFleet(line)
+	}
+	if err != nil {
+		return nil, reader.wrapError(err)
+	}
+	return reader, nil
+}
+
+// Next returns the next event, or io.EOF after the last one. A file without an
+// end event is an error, because it may have been truncated.
+func (r *Reader) Next() (Event, error) {
+	line, err := r.readLine()
+	if err == io.EOF {
+		if r.order.ended {
+			return nil, io.EOF
+		}
+		err = errors.New(`the last line is not an "end" event`)
+	}
+	if err != nil {
+		return nil, r.wrapError(err)
+	}
+	event, err := parseEvent(line)
+	if err == nil {
+		err = r.order.check(event, &r.Fleet)
+	}
+	if err != nil {
+		return nil, r.wrapError(err)
+	}
+	return event, nil
+}
+
+// Events iterates over the remaining events. It stops after yielding an error.
+func (r *Reader) Events() iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for {
+			event, err := r.Next()
+			if err == io.EOF || !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// Close closes the file that Open opened.
+func (r *Reader) Close() error { return r.closer.Close() }
+
+func (r *Reader) readLine() ([]byte, error) {
+	for r.scanner.Scan() {
+		r.lineNumber++
+		if line := bytes.TrimSpace(r.scanner.Bytes()); len(line) > 0 {
+			return line, nil
+		}
+	}
+	if err := r.scanner.Err(); err != nil {
+		r.lineNumber++
+		if errors.Is(err, bufio.ErrTooLong) {
+			return nil, fmt.Errorf("the line is longer than %d bytes", maxLineBytes)
+		}
+		return nil, err
+	}
+	return nil, io.EOF
+}
+
+func (r *Reader) wrapError(err error) error {
+	return fmt.Errorf("%s: line %d: %w", r.name, r.lineNumber, err)
+}
+
+// orderChecker validates the events of one scenario in sequence.
+type orderChecker struct {
+	previousAt float64
+	ended      bool
+}
+
+func (c *orderChecker) check(event Event, fleet *Fleet) error {
+	at := event.getHeader().At
+	if c.ended {
+		return fmt.Errorf(`a %q event follows the "end" event`, event.getType())
+	}
+	if err := checkRange("at", at, 0, maxSeconds); err != nil {
+		return err
+	}
+	if at < c.previousAt {
+		return fmt.Errorf("at is %g after an event at %g, expected events sorted by at", at, c.previousAt)
+	}
+	c.previousAt = at
+	_, c.ended = event.(*End)
+	return event.validate(fleet)
+}
+
+type fleetLine struct {
+	Type string `json:"type"`
+	Fleet
+}
+
+func parseFleet(line []byte) (Fleet, error) {
+	var header Header
+	if err := json.Unmarshal(line, &header); err != nil {
+		return Fleet{}, describeJSONError(err)
+	}
+	if header.Type != "fleet" {
+		return Fleet{}, fmt.Errorf(`type is %q, expected "fleet" on the first line`, header.Type)
+	}
+	parsed := fleetLine{Fleet: NewFleet(0, 0)}
+	parsed.ApprovalThresholdWatts = 0
+	if err := decodeStrictly(line, &parsed); err != nil {
+		return Fleet{}, err
+	}
+	return parsed.Fleet, parsed.Validate()
+}
+
+// ParseFleet parses the JSON of a fleet line, as FormatFleet writes it.
+func ParseFleet(line string) (Fleet, error) { return parseFleet([]byte(line)) }
+
+var eventConstructors = map[string]func() Event{
+	"submit":  func() Event { return new(Submit) },
+	"cancel":  func() Event { return new(Cancel) },
+	"approve": func() Event { return new(Approve) },
+	"limit":   func() Event { return new(Limit) },
+	"degrade": func() Event { return new(Degrade) },
+	"recover": func() Event { return new(Recover) },
+	"quota":   func() Event { return new(Quota) },
+	"fault":   func() Event { return new(Fault) },
+	"end":     func() Event { return new(End) },
+}
+
+func parseEvent(line []byte) (Event, error) {
+	// The pointers are the required fields whose zero value is valid.
+	var probe struct {
+		Type            string   `json:"type"`
+		At              *float64 `json:"at"`
+		DeadlineSeconds *float64 `json:"deadline_seconds"`
+		Approved        *bool    `json:"approved"`
+	}
+	if err := json.Unmarshal(line, &probe); err != nil {
+		return nil, describeJSONError(err)
+	}
+	newEvent, ok := eventConstructors[probe.Type]
+	if !ok {
+		return nil, fmt.Errorf("unknown type %q: expected submit, cancel, approve, limit, degrade, recover, quota, fault or end", probe.Type)
+	}
+	event := newEvent()
+	switch err := decodeStrictly(line, event); {
+	case err != nil:
+		return nil, err
+	case probe.At == nil:
+		return nil, errors.New("at is missing")
+	case probe.Type == "submit" && probe.DeadlineSeconds == nil:
+		return nil, errors.New("deadline_seconds is missing")
+	case probe.Type == "approve" && probe.Approved == nil:
+		return nil, errors.New("approved is missing")
+	}
+	return event, nil
+}
+
+func decodeStrictly(line []byte, target any) error {
+	decoder := json.NewDecoder(bytes.NewReader(line))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(target); err != nil {
+		return describeJSONError(err)
+	}
+	return nil
+}
+
+// describeJSONError rewrites the errors of encoding/json that name Go types.
+func describeJSONError(err error) error {
+	if typeError, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		if typeError.Field == "" {
+			return fmt.Errorf("the line is a JSON %s, expected an object", typeError.Value)
+		}
+		field := typeError.Field[strings.LastIndex(typeError.Field, ".")+1:]
+		return fmt.Errorf("%s is a JSON %s, expected %s", field, typeError.Value, typeError.Type)
+	}
+	if _, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("expected one JSON object on each line: %w", err)
+	}
+	return errors.New(strings.TrimPrefix(err.Error(), "json: "))
+}

@@ -1,0 +1,43 @@
+// Package textfile reads text files as editors and spreadsheets save them.
+package textfile
+
+import (
+	"compress/gzip"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// NewReader returns the text of source as UTF-8. A byte order mark selects
+// UTF-8 or UTF-16 and is removed.
+func NewReader(source io.Reader) io.Reader {
+	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+}
+
+// IsCompressed reports whether path names a gzip file.
+func IsCompressed(path string) bool { return strings.EqualFold(filepath.Ext(path), ".gz") }
+
+// Open opens the file at path, and decompresses it if its name ends in ".gz".
+func Open(path string) (io.ReadCloser, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if !IsCompressed(path) {
+		return file, nil
+	}
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{decompressor, file}, nil
+}
