@@ -597,7 +597,7 @@ func (x *Segment) GetHeat() int64 {
 // Task is the state of one request. It leaves memory when it finishes.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique in the shard among tasks and artifacts, and increasing.
+	// The sequence of the transaction that created the task.
 	Id        uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant    string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1350,9 +1350,10 @@ func (x *Move) GetReason() v1.ReasonCode {
 // Object is replicated data in the cells' chunk stores: the checkpoint or
 // result of the task with the same id, or an uploaded artifact.
 type Object struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The task's id, or the sequence of the transaction that created the artifact.
+	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The artifact's name; empty for a task's object.
 	Name string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	// The acknowledged version; nil before the first one.
@@ -1494,7 +1495,9 @@ type Replica struct {
 	// The cell has verified Object.content.
 	Verified bool `protobuf:"varint,4,opt,name=verified,proto3" json:"verified,omitempty"`
 	// The cell is admitted to fetch Object.content from a verified replica.
-	Fetching      bool `protobuf:"varint,5,opt,name=fetching,proto3" json:"fetching,omitempty"`
+	Fetching bool `protobuf:"varint,5,opt,name=fetching,proto3" json:"fetching,omitempty"`
+	// The replica is being replaced. It keeps and serves its copy, and gets no new version.
+	Retiring      bool `protobuf:"varint,6,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1564,6 +1567,13 @@ func (x *Replica) GetFetching() bool {
 	return false
 }
 
+func (x *Replica) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
+	}
+	return false
+}
+
 // Cell is the state of one compute cell.
 type Cell struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1571,8 +1581,8 @@ type Cell struct {
 	Platform string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
 	Agent    *Agent                 `protobuf:"bytes,3,opt,name=agent,proto3" json:"agent,omitempty"`
 	Liveness Liveness               `protobuf:"varint,4,opt,name=liveness,proto3,enum=umbra.ledger.Liveness" json:"liveness,omitempty"`
-	// Increases when the cell is fenced or returns with another disk. Copies of
-	// an earlier incarnation do not count.
+	// Increases when the cell returns with another disk. Copies of an earlier
+	// incarnation do not count.
 	Incarnation uint64     `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Draining    bool       `protobuf:"varint,6,opt,name=draining,proto3" json:"draining,omitempty"`
 	Telemetry   *Telemetry `protobuf:"bytes,7,opt,name=telemetry,proto3" json:"telemetry,omitempty"`
@@ -2451,13 +2461,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\n" +
 	" \x01(\x03R\tcreatedAt\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\x8d\x01\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\"\xa9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\bR\bverified\x12\x1a\n" +
-	"\bfetching\x18\x05 \x01(\bR\bfetching\"\xfe\x02\n" +
+	"\bfetching\x18\x05 \x01(\bR\bfetching\x12\x1a\n" +
+	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xfe\x02\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +

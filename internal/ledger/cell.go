@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Cell is a cell's record with the totals that other records imply for it.
+// Only this package changes it.
+type Cell struct {
+	Record *ledgerpb.Cell
+	// Timeline holds the customers' share: its limits exclude the safety share,
+	// which therefore no reservation can touch.
+	Timeline timeline.Timeline
+	// JobCount is the number of instances on the cell.
+	JobCount int
+	// ReservedMemory sums the memory of the instances on the cell and moving to it.
+	ReservedMemory int64
+	// ReservedStorage sums the storage of the objects of which the cell is a replica.
+	ReservedStorage int64
+
+	tasks   sortedRecords[*ledgerpb.Task]
+	objects sortedRecords[*ledgerpb.Object]
+}
+
+// Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
+func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] { return slices.Values(c.tasks.records) }
+
+// TaskCount returns the number of tasks that Tasks yields.
+func (c *Cell) TaskCount() int { return len(c.tasks.records) }
+
+// Objects yields, in order of id, the objects of which this cell is a replica.
+func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return slices.Values(c.objects.records) }
+
+// ObjectCount returns the number of objects that Objects yields.
+func (c *Cell) ObjectCount() int { return len(c.objects.records) }
+
+// IsEvacuating reports whether jobs and copies must leave the cell.
+func IsEvacuating(cell *ledgerpb.Cell) bool {
+	return cell.GetDraining() || cell.GetTelemetry().GetDegraded()
+}
+
+// IsDurable reports whether a copy on the cell counts toward the required copies.
+func IsDurable(cell *ledgerpb.Cell) bool {
+	return cell.GetLiveness() != ledgerpb.Liveness_LIVENESS_LOST && !IsEvacuating(cell)
+}
+
+// IsSchedulable reports whether the cell may get new jobs and copies.
+func IsSchedulable(cell *ledgerpb.Cell) bool {
+	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !IsEvacuating(cell)
+}
+
+// ComputeCustomerLimits returns the cell's limits less its safety share. A
+// limit below the safety share leaves customers zero.
+func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
+	limits := make([]timeline.Limit, len(cell.Limits))
+	for index, step := range cell.Limits {
+		limits[index] = timeline.Limit{Start: step.Start, Load: timeline.Load{
+			Power: max(0, step.Power-cell.Telemetry.GetSafetyPower()),
+			Heat:  max(0, step.Heat-cell.Telemetry.GetSafetyHeat()),
+		}}
+	}
+	return limits
+}
+
+// AddReservations adds everything that task reserves on the named cell to
+// budget, multiplied by sign, which is 1 or -1.
+func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
+	segments := task.Reservation
+	if task.Cell != cellName {
+		move := task.Move
+		if move.GetTarget() != cellName {
+			return
+		}
+		segments = move.Reservation
+		budget.Add(move.StartedAt, move.ExpiresAt, timeline.Load{Heat: sign * move.TransferHeat})
+	}
+	for _, segment := range segments {
+		budget.Add(segment.Start, segment.End, timeline.Load{Power: sign * segment.Power, Heat: sign * segment.Heat})
+	}
+}
+
+// countTask adds task to the cell's totals, multiplied by sign, which is 1 or -1.
+func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
+	AddReservations(&c.Timeline, task, c.Record.Name, sign)
+	if task.Status != ledgerpb.Status_STATUS_STARTED {
+		return
+	}
+	c.ReservedMemory += sign * task.Spec.MemoryBytes
+	if task.Cell == c.Record.Name {
+		c.JobCount += int(sign)
+	}
+}
+
+// rebuildTimeline recomputes the timeline from the records, restoring the steps that Trim discarded.
+func (c *Cell) rebuildTimeline() {
+	c.Timeline = timeline.New()
+	c.Timeline.SetLimits(ComputeCustomerLimits(c.Record))
+	for task := range c.Tasks() {
+		AddReservations(&c.Timeline, task, c.Record.Name, 1)
+	}
+}
+
+// sortedRecords is a small set of records in order of id.
+type sortedRecords[R any] struct {
+	ids     []uint64
+	records []R
+}
+
+func (s *sortedRecords[R]) put(id uint64, record R) {
+	index, found := slices.BinarySearch(s.ids, id)
+	if found {
+		s.records[index] = record
+		return
+	}
+	s.ids = slices.Insert(s.ids, index, id)
+	s.records = slices.Insert(s.records, index, record)
+}
+
+func (s *sortedRecords[R]) remove(id uint64) {
+	if index, found := slices.BinarySearch(s.ids, id); found {
+		s.ids = slices.Delete(s.ids, index, index+1)
+		s.records = slices.Delete(s.records, index, index+1)
+	}
+}

@@ -1,0 +1,267 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Replacement is one live record before and after a change. Old is nil for a
+// new record, and New is nil for one that was deleted or has finished. Both are
+// nil for a task that finishes in the transaction that creates it.
+type Replacement[R any] struct {
+	Old, New *R
+}
+
+// Change is the effect of a transaction on the live state. Each slice is
+// parallel to the transaction's slice of the same name, which also holds the
+// final records of finished tasks.
+type Change struct {
+	// Transaction is nil in the result of Revert.
+	Transaction *ledgerpb.Transaction
+
+	Tasks    []Replacement[ledgerpb.Task]
+	Cells    []Replacement[ledgerpb.Cell]
+	Objects  []Replacement[ledgerpb.Object]
+	Quotas   []Replacement[ledgerpb.Quota]
+	Settings []Replacement[ledgerpb.Setting]
+	// Policy is zero unless the transaction has one.
+	Policy Replacement[ledgerpb.Policy]
+
+	previousSequence uint64
+	previousTime     int64
+}
+
+// Apply checks the transaction against the invariants and applies it. On
+// error, the state is unchanged.
+func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
+	change := s.describeChange(transaction)
+	if err := s.checkRecords(change); err != nil {
+		return nil, err
+	}
+	s.install(change)
+	if err := s.checkTotals(change); err != nil {
+		s.Revert(change)
+		return nil, err
+	}
+	s.sequence, s.time = transaction.Sequence, transaction.Time
+	return change, nil
+}
+
+// Load installs stored records without checks, and adopts the transaction's
+// sequence and time. A cell must be loaded with or before the tasks and objects that name it.
+func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
+	change := s.describeChange(transaction)
+	s.install(change)
+	s.sequence, s.time = transaction.Sequence, transaction.Time
+	return change
+}
+
+// Revert undoes change, which must be the latest one that is still in effect,
+// and returns the inverse change.
+func (s *State) Revert(change *Change) *Change {
+	inverse := &Change{
+		Tasks:    invert(change.Tasks),
+		Cells:    invert(change.Cells),
+		Objects:  invert(change.Objects),
+		Quotas:   invert(change.Quotas),
+		Settings: invert(change.Settings),
+		Policy:   Replacement[ledgerpb.Policy]{change.Policy.New, change.Policy.Old},
+	}
+	s.install(inverse)
+	s.sequence, s.time = change.previousSequence, change.previousTime
+	// Time moves back, so the timelines that Apply trimmed need their earlier steps again.
+	s.visitBudgetedCells(inverse, (*Cell).rebuildTimeline)
+	return inverse
+}
+
+func invert[R any](replacements []Replacement[R]) []Replacement[R] {
+	inverse := make([]Replacement[R], len(replacements))
+	for index, replacement := range replacements {
+		inverse[index] = Replacement[R]{replacement.New, replacement.Old}
+	}
+	return inverse
+}
+
+func (s *State) describeChange(transaction *ledgerpb.Transaction) *Change {
+	change := &Change{Transaction: transaction, previousSequence: s.sequence, previousTime: s.time}
+	change.Tasks = pairRecords(transaction.Tasks, func(task *ledgerpb.Task) (*ledgerpb.Task, bool) {
+		return s.tasks[task.Id], !IsFinished(task)
+	})
+	change.Cells = pairRecords(transaction.Cells, func(record *ledgerpb.Cell) (*ledgerpb.Cell, bool) {
+		if cell := s.cells[record.Name]; cell != nil {
+			return cell.Record, !record.Deleted
+		}
+		return nil, !record.Deleted
+	})
+	change.Objects = pairRecords(transaction.Objects, func(object *ledgerpb.Object) (*ledgerpb.Object, bool) {
+		return s.objects[object.Id], !object.Deleted
+	})
+	change.Quotas = pairRecords(transaction.Quotas, func(quota *ledgerpb.Quota) (*ledgerpb.Quota, bool) {
+		return s.quotas[quota.Tenant], true
+	})
+	change.Settings = pairRecords(transaction.Settings, func(setting *ledgerpb.Setting) (*ledgerpb.Setting, bool) {
+		return s.Setting(setting.Key), len(setting.Value) > 0
+	})
+	if transaction.Policy != nil {
+		change.Policy = Replacement[ledgerpb.Policy]{s.policy, transaction.Policy}
+	}
+	return change
+}
+
+// pairRecords pairs each record with the one that it replaces.
+func pairRecords[R any](records []*R, lookUp func(*R) (old *R, isLive bool)) []Replacement[R] {
+	if len(records) == 0 {
+		return nil
+	}
+	replacements := make([]Replacement[R], len(records))
+	for index, record := range records {
+		old, isLive := lookUp(record)
+		replacements[index].Old = old
+		if isLive {
+			replacements[index].New = record
+		}
+	}
+	return replacements
+}
+
+func (s *State) install(change *Change) {
+	for _, cell := range change.Cells {
+		s.putCell(cell)
+	}
+	for _, task := range change.Tasks {
+		s.replaceTask(task)
+	}
+	for _, object := range change.Objects {
+		s.replaceObject(object)
+	}
+	for _, cell := range change.Cells {
+		if cell.New == nil && cell.Old != nil {
+			delete(s.cells, cell.Old.Name)
+			s.sortedCells.Delete(cell.Old.Name)
+		}
+	}
+	for _, quota := range change.Quotas {
+		if quota.New == nil {
+			delete(s.quotas, quota.Old.Tenant)
+		} else {
+			s.quotas[quota.New.Tenant] = quota.New
+		}
+	}
+	for _, setting := range change.Settings {
+		if setting.New != nil {
+			s.settings.Set(setting.New.Key, setting.New)
+		} else if setting.Old != nil {
+			s.settings.Delete(setting.Old.Key)
+		}
+	}
+	s.policy = cmp.Or(change.Policy.New, s.policy)
+}
+
+// putCell installs a cell's new record. install removes a deleted cell later,
+// after the tasks and objects that named it.
+func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
+	s.countDurableCell(replacement.Old, -1)
+	s.countDurableCell(replacement.New, 1)
+	record := replacement.New
+	if record == nil {
+		return
+	}
+	cell := s.cells[record.Name]
+	if cell == nil {
+		cell = &Cell{Timeline: timeline.New()}
+		s.cells[record.Name] = cell
+		s.sortedCells.Set(record.Name, cell)
+	}
+	cell.Record = record
+	cell.Timeline.SetLimits(ComputeCustomerLimits(record))
+}
+
+func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {
+	if !IsDurable(cell) {
+		return
+	}
+	s.durableCellCount += delta
+	s.durableCellCounts[cell.Platform] += delta
+	if s.durableCellCounts[cell.Platform] == 0 {
+		delete(s.durableCellCounts, cell.Platform)
+	}
+}
+
+func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
+	old, task := replacement.Old, replacement.New
+	s.visitTaskCells(old, func(cell *Cell) {
+		cell.countTask(old, -1)
+		if name := cell.Record.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
+			cell.tasks.remove(old.Id)
+		}
+	})
+	s.visitTaskCells(task, func(cell *Cell) {
+		cell.countTask(task, 1)
+		cell.tasks.put(task.Id, task)
+	})
+	switch {
+	case task != nil:
+		s.tasks[task.Id] = task
+		if old == nil {
+			s.taskIDs[tenantKey{task.Tenant, task.RequestId}] = task.Id
+		}
+	case old != nil:
+		delete(s.tasks, old.Id)
+		delete(s.taskIDs, tenantKey{old.Tenant, old.RequestId})
+	}
+}
+
+func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
+	old, object := replacement.Old, replacement.New
+	for _, replica := range old.GetReplicas() {
+		cell := s.cells[replica.Cell]
+		cell.ReservedStorage -= old.ReservedBytes
+		if FindReplica(object, replica.Cell) == nil {
+			cell.objects.remove(old.Id)
+		}
+	}
+	for _, replica := range object.GetReplicas() {
+		cell := s.cells[replica.Cell]
+		cell.ReservedStorage += object.ReservedBytes
+		cell.objects.put(object.Id, object)
+	}
+	switch {
+	case object != nil:
+		s.objects[object.Id] = object
+		if object.Name != "" {
+			s.artifactIDs[tenantKey{object.Tenant, object.Name}] = object.Id
+		}
+	case old != nil:
+		delete(s.objects, old.Id)
+		delete(s.artifactIDs, tenantKey{old.Tenant, old.Name})
+	}
+}
+
+// visitTaskCells calls visit for the task's cell and move target. task may be nil.
+func (s *State) visitTaskCells(task *ledgerpb.Task, visit func(*Cell)) {
+	if name := task.GetCell(); name != "" {
+		visit(s.cells[name])
+	}
+	if name := task.GetMove().GetTarget(); name != "" {
+		visit(s.cells[name])
+	}
+}
+
+// visitBudgetedCells calls visit, possibly repeatedly, for each existing cell
+// whose limits or reservations the change replaces.
+func (s *State) visitBudgetedCells(change *Change, visit func(*Cell)) {
+	visitExisting := func(cell *Cell) {
+		if cell != nil {
+			visit(cell)
+		}
+	}
+	for _, cell := range change.Cells {
+		visitExisting(s.cells[cmp.Or(cell.New, cell.Old).GetName()])
+	}
+	for _, task := range change.Tasks {
+		s.visitTaskCells(task.Old, visitExisting)
+		s.visitTaskCells(task.New, visitExisting)
+	}
+}

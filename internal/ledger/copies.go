@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// An acknowledged version has RequiredCopies verified copies on at least
+// RequiredPlatforms platforms, or as many as the shard's durable cells allow.
+const (
+	RequiredCopies    = 3
+	RequiredPlatforms = 2
+)
+
+// IsCurrent reports whether the replica's cell still has the disk on which it was designated.
+func (s *State) IsCurrent(replica *ledgerpb.Replica) bool {
+	cell := s.cells[replica.Cell]
+	return cell != nil && cell.Record.Incarnation == replica.Incarnation
+}
+
+// HasCopy reports whether the replica holds a verified copy on its cell's current disk.
+func (s *State) HasCopy(replica *ledgerpb.Replica) bool {
+	return replica.GetVerified() && s.IsCurrent(replica)
+}
+
+// HasRequiredCopies reports whether the verified replicas make a version
+// durable. The cell named source, which took the checkpoint, counts even while
+// it is evacuating; source may be empty.
+func (s *State) HasRequiredCopies(replicas []*ledgerpb.Replica, source string) bool {
+	var holders []string
+	for _, replica := range replicas {
+		if s.HasCopy(replica) {
+			holders = append(holders, replica.Cell)
+		}
+	}
+	return s.AreSufficientHolders(holders, source)
+}
+
+// AreSufficientHolders reports whether copies on the named cells would make a
+// version durable. source is as in HasRequiredCopies.
+func (s *State) AreSufficientHolders(holders []string, source string) bool {
+	copyCount, eligibleCount := 0, s.durableCellCount
+	var platforms []string
+	for _, name := range holders {
+		cell := s.cells[name].Record
+		if !IsDurable(cell) {
+			if name != source {
+				continue
+			}
+			eligibleCount++
+		}
+		copyCount++
+		if !slices.Contains(platforms, cell.Platform) {
+			platforms = append(platforms, cell.Platform)
+		}
+	}
+	return copyCount >= max(1, min(RequiredCopies, eligibleCount)) &&
+		len(platforms) >= min(RequiredPlatforms, len(s.durableCellCounts))
+}

@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"cmp"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// IsFinished reports whether the task's status is final.
+func IsFinished(task *ledgerpb.Task) bool {
+	return task.Status != ledgerpb.Status_STATUS_PENDING && task.Status != ledgerpb.Status_STATUS_STARTED
+}
+
+// IsStarted reports whether the task, which may be nil, has an instance.
+func IsStarted(task *ledgerpb.Task) bool { return task.GetStatus() == ledgerpb.Status_STATUS_STARTED }
+
+// IsAccepting reports whether the outcome allows a job to start.
+func IsAccepting(outcome umbrav1.Outcome) bool {
+	return outcome == umbrav1.Outcome_OUTCOME_ACCEPTED || outcome == umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES
+}
+
+// NeedsObject reports whether the job has data, and so needs replicas.
+func NeedsObject(spec *ledgerpb.Spec) bool { return spec.StateBytes > 0 || spec.Exec != nil }
+
+// HasData reports whether content, which may be nil, names a tree.
+func HasData(content *ledgerpb.Content) bool {
+	return len(content.GetStateTree()) > 0 || len(content.GetResultTree()) > 0
+}
+
+// CompareVersions orders contents by (epoch, sequence). A nil content precedes every version.
+func CompareVersions(a, b *ledgerpb.Content) int {
+	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetSequence(), b.GetSequence()))
+}
+
+// FindReplica returns the replica of object on the named cell, or nil. object may be nil.
+func FindReplica(object *ledgerpb.Object, cellName string) *ledgerpb.Replica {
+	for _, replica := range object.GetReplicas() {
+		if replica.Cell == cellName {
+			return replica
+		}
+	}
+	return nil
+}
+
+// SumWork returns the work in microjoules that segments grant over [start, end).
+func SumWork(segments []*ledgerpb.Segment, start, end int64) int64 {
+	var work int64
+	for _, segment := range segments {
+		work += segment.Power * max(0, min(segment.End, end)-max(segment.Start, start))
+	}
+	return work
+}
+
+// FindSegment returns the segment that contains time, or nil.
+func FindSegment(segments []*ledgerpb.Segment, time int64) *ledgerpb.Segment {
+	for _, segment := range segments {
+		if segment.Start <= time && time < segment.End {
+			return segment
+		}
+	}
+	return nil
+}
+
+// EstimateWorkDone returns the work that the task has done by now if its job follows its reservation.
+func EstimateWorkDone(task *ledgerpb.Task, now int64) int64 {
+	if !IsStarted(task) {
+		return task.WorkDone
+	}
+	return task.WorkDone + SumWork(task.Reservation, task.WorkTime, now)
+}
+
+// ComputeTotalWork returns the work that the task is granted in all.
+func ComputeTotalWork(task *ledgerpb.Task) int64 {
+	return task.Spec.Power*task.Spec.Duration + task.ExtraWork
+}

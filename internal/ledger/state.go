@@ -1,0 +1,125 @@
+// Package ledger holds the live state of one shard and applies transactions to it.
+//
+// A transaction lists the records that it replaces, so applying one runs no
+// policy. Apply compares each new record with its predecessor and refuses a
+// transaction that breaks an invariant. The result depends only on the state
+// and the transaction, so every replica accepts and refuses the same ones.
+//
+// The package is pure: it has no I/O, clock or goroutine, and no result depends
+// on map order. Records are immutable, and may be shared between goroutines.
+package ledger
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// State is the live records of a shard. It is not safe for concurrent use.
+type State struct {
+	sequence uint64
+	time     int64
+
+	tasks       map[uint64]*ledgerpb.Task
+	taskIDs     map[tenantKey]uint64
+	objects     map[uint64]*ledgerpb.Object
+	artifactIDs map[tenantKey]uint64
+	cells       map[string]*Cell
+	sortedCells btree.Map[string, *Cell]
+	quotas      map[string]*ledgerpb.Quota
+	settings    btree.Map[string, *ledgerpb.Setting]
+	policy      *ledgerpb.Policy
+
+	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
+	durableCellCounts map[string]int
+	durableCellCount  int
+}
+
+// tenantKey is a name that is unique within a tenant.
+type tenantKey struct{ tenant, name string }
+
+// NewState returns the state before the first transaction.
+func NewState() *State {
+	return &State{
+		tasks:             map[uint64]*ledgerpb.Task{},
+		taskIDs:           map[tenantKey]uint64{},
+		objects:           map[uint64]*ledgerpb.Object{},
+		artifactIDs:       map[tenantKey]uint64{},
+		cells:             map[string]*Cell{},
+		quotas:            map[string]*ledgerpb.Quota{},
+		policy:            &ledgerpb.Policy{},
+		durableCellCounts: map[string]int{},
+	}
+}
+
+// Sequence returns the sequence of the last transaction.
+func (s *State) Sequence() uint64 { return s.sequence }
+
+// Time returns the time of the last transaction.
+func (s *State) Time() int64 { return s.time }
+
+// Task returns the unfinished task with the given id, or nil.
+func (s *State) Task(id uint64) *ledgerpb.Task { return s.tasks[id] }
+
+// FindTask returns the tenant's unfinished task with the given requestID, or nil.
+func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {
+	return s.tasks[s.taskIDs[tenantKey{tenant, requestID}]]
+}
+
+// TaskCount returns the number of unfinished tasks.
+func (s *State) TaskCount() int { return len(s.tasks) }
+
+// Tasks returns the unfinished tasks in order of id. It sorts them on each call.
+func (s *State) Tasks() []*ledgerpb.Task { return sortByID(s.tasks) }
+
+// Object returns the object with the given id, or nil.
+func (s *State) Object(id uint64) *ledgerpb.Object { return s.objects[id] }
+
+// FindArtifact returns the tenant's artifact with the given name, or nil.
+func (s *State) FindArtifact(tenant, name string) *ledgerpb.Object {
+	return s.objects[s.artifactIDs[tenantKey{tenant, name}]]
+}
+
+// Objects returns the objects in order of id. It sorts them on each call.
+func (s *State) Objects() []*ledgerpb.Object { return sortByID(s.objects) }
+
+// Cell returns the cell with the given name, or nil.
+func (s *State) Cell(name string) *Cell { return s.cells[name] }
+
+// CellCount returns the number of cells.
+func (s *State) CellCount() int { return len(s.cells) }
+
+// Cells yields the cells in order of name, from the first whose name is at least from.
+func (s *State) Cells(from string) iter.Seq[*Cell] { return ascendValues(&s.sortedCells, from) }
+
+// Quota returns the tenant's own quota, or nil.
+func (s *State) Quota(tenant string) *ledgerpb.Quota { return s.quotas[tenant] }
+
+// Setting returns the directory entry with the given key, or nil.
+func (s *State) Setting(key string) *ledgerpb.Setting {
+	setting, _ := s.settings.Get(key)
+	return setting
+}
+
+// Settings yields the directory entries in order of key, from the first whose key is at least from.
+func (s *State) Settings(from string) iter.Seq[*ledgerpb.Setting] {
+	return ascendValues(&s.settings, from)
+}
+
+// Policy returns the shard's policy, which is never nil.
+func (s *State) Policy() *ledgerpb.Policy { return s.policy }
+
+func ascendValues[V any](tree *btree.Map[string, V], from string) iter.Seq[V] {
+	return func(yield func(V) bool) {
+		tree.Ascend(from, func(_ string, value V) bool { return yield(value) })
+	}
+}
+
+func sortByID[R interface{ GetId() uint64 }](records map[uint64]R) []R {
+	return slices.SortedFunc(maps.Values(records), func(a, b R) int { return cmp.Compare(a.GetId(), b.GetId()) })
+}

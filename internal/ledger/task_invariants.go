@@ -1,0 +1,170 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// checkTask checks the replacement of old, which is nil for a new task, by task.
+func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
+	if err := s.checkIdentity(transaction, old, task); err != nil {
+		return err
+	}
+	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
+		if old != nil {
+			return fmt.Errorf("a decided task cannot change shards: %w", ErrMalformed)
+		}
+		return nil
+	}
+	if err := checkDecision(old, task); err != nil {
+		return err
+	}
+	if err := s.checkPlacement(transaction, task); err != nil {
+		return err
+	}
+	if err := checkEpoch(old, task); err != nil {
+		return err
+	}
+	return checkCheckpoint(transaction, old, task)
+}
+
+func (s *State) checkIdentity(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
+	if task.Revision != old.GetRevision()+1 {
+		return fmt.Errorf("revision=%d, current revision=%d: %w", task.Revision, old.GetRevision(), ErrVersionMismatch)
+	}
+	if old == nil {
+		if task.Id != transaction.Sequence || s.FindTask(task.Tenant, task.RequestId) != nil {
+			return fmt.Errorf("new task has a used id or request_id=%q: %w", task.RequestId, ErrMalformed)
+		}
+	} else if task.Tenant != old.Tenant || task.RequestId != old.RequestId {
+		return fmt.Errorf("tenant or request_id changed: %w", ErrMalformed)
+	}
+	return nil
+}
+
+func checkDecision(old, task *ledgerpb.Task) error {
+	previous, decision := old.GetDecision(), task.Decision
+	if task.Spec == nil || task.Status == ledgerpb.Status_STATUS_UNSPECIFIED ||
+		decision.GetOutcome() == umbrav1.Outcome_OUTCOME_UNSPECIFIED ||
+		decision.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
+		return fmt.Errorf("spec, status, outcome or reason is missing: %w", ErrMalformed)
+	}
+	isUnchanged := previous != nil && decision.Version == previous.Version && decision.Outcome == previous.Outcome &&
+		decision.Reason == previous.Reason && decision.DecidedAt == previous.DecidedAt
+	if !isUnchanged && decision.Version != previous.GetVersion()+1 {
+		return fmt.Errorf("decision version=%d, current version=%d: %w",
+			decision.Version, previous.GetVersion(), ErrVersionMismatch)
+	}
+	isRejected := task.Status == ledgerpb.Status_STATUS_REJECTED
+	if isRejected != (decision.Outcome == umbrav1.Outcome_OUTCOME_REJECTED) ||
+		(IsStarted(task) && !IsStarted(old) && !IsAccepting(decision.Outcome)) {
+		return fmt.Errorf("status=%s contradicts outcome=%s: %w", task.Status, decision.Outcome, ErrMalformed)
+	}
+	return nil
+}
+
+func (s *State) checkPlacement(transaction *ledgerpb.Transaction, task *ledgerpb.Task) error {
+	if IsFinished(task) {
+		if len(task.Reservation) > 0 || task.Move != nil {
+			return fmt.Errorf("a finished task holds a reservation or a move: %w", ErrMalformed)
+		}
+		return nil
+	}
+	if IsStarted(task) && task.Cell == "" {
+		return fmt.Errorf("a started task has no cell: %w", ErrMalformed)
+	}
+	if move := task.Move; move != nil {
+		if !IsStarted(task) || move.Target == task.Cell || move.TransferHeat < 0 {
+			return fmt.Errorf("move to %q from %q with status=%s: %w", move.Target, task.Cell, task.Status, ErrMalformed)
+		}
+		if err := s.checkReservation(transaction, move.Target, move.Reservation); err != nil {
+			return err
+		}
+	}
+	return s.checkReservation(transaction, task.Cell, task.Reservation)
+}
+
+func (s *State) checkReservation(transaction *ledgerpb.Transaction, cellName string, segments []*ledgerpb.Segment) error {
+	if cellName == "" && len(segments) == 0 {
+		return nil
+	}
+	if !s.hasCell(transaction, cellName) || len(segments) > MaxSegments {
+		return fmt.Errorf("cell %q is unknown, or %d segments exceed %d: %w", cellName, len(segments), MaxSegments, ErrMalformed)
+	}
+	var previousEnd int64
+	for index, segment := range segments {
+		if segment.Start < previousEnd || segment.End <= segment.Start || segment.Power < 0 || segment.Heat < 0 {
+			return fmt.Errorf("segment %d is empty, negative or out of order: %w", index, ErrMalformed)
+		}
+		previousEnd = segment.End
+	}
+	return nil
+}
+
+// checkEpoch requires a new epoch whenever an instance is created or fenced. A
+// task that an exit finishes carries the epoch of the instance that reported it.
+func checkEpoch(old, task *ledgerpb.Task) error {
+	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
+	switch {
+	case IsFinished(task):
+		if task.Status == ledgerpb.Status_STATUS_SUCCEEDED && !wasStarted {
+			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
+		}
+	case wasStarted != IsStarted(task):
+		expectedEpoch++
+	case wasStarted && task.Cell != old.Cell:
+		expectedEpoch++
+		if task.Cell != old.Move.GetTarget() || !isNewCheckpoint(old, task) {
+			return fmt.Errorf("from %q to %q: %w", old.Cell, task.Cell, ErrUnverifiedTransfer)
+		}
+	case wasStarted && task.Epoch > old.Epoch:
+		// A restart on the same cell.
+		expectedEpoch++
+	}
+	if task.Epoch != expectedEpoch {
+		return fmt.Errorf("epoch=%d, expected %d: %w", task.Epoch, expectedEpoch, ErrEpochMismatch)
+	}
+	return nil
+}
+
+func isNewCheckpoint(old, task *ledgerpb.Task) bool {
+	return CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) != 0
+}
+
+// checkCheckpoint is the fence: only the instance that holds the current epoch
+// adds a checkpoint, and with it outputs.
+func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
+	previous, checkpoint := old.GetCheckpoint(), task.Checkpoint
+	if !isNewCheckpoint(old, task) {
+		if checkpoint.GetOutputCount() != previous.GetOutputCount() {
+			return fmt.Errorf("outputs changed without a checkpoint: %w", ErrMalformed)
+		}
+		return nil
+	}
+	content := checkpoint.GetContent()
+	if !IsStarted(old) || content.GetEpoch() != old.Epoch {
+		return fmt.Errorf("checkpoint epoch=%d, current epoch=%d: %w", content.GetEpoch(), old.GetEpoch(), ErrEpochMismatch)
+	}
+	if CompareVersions(content, previous.GetContent()) < 0 ||
+		checkpoint.OutputCount != previous.GetOutputCount()+uint64(len(checkpoint.NewOutputs)) {
+		return fmt.Errorf("checkpoint sequence=%d output_count=%d after sequence=%d output_count=%d: %w",
+			content.Sequence, checkpoint.OutputCount, previous.GetContent().GetSequence(), previous.GetOutputCount(), ErrVersionMismatch)
+	}
+	if !HasData(content) {
+		if HasData(previous.GetContent()) && !IsFinished(task) {
+			return fmt.Errorf("a checkpoint without data replaces one with data: %w", ErrMalformed)
+		}
+		return nil
+	}
+	// checkCopies counts the copies of the object that stores the content.
+	for _, object := range transaction.Objects {
+		if object.Id == task.Id && !object.Deleted && CompareVersions(object.Content, content) == 0 &&
+			bytes.Equal(object.Content.StateTree, content.StateTree) && bytes.Equal(object.Content.ResultTree, content.ResultTree) {
+			return nil
+		}
+	}
+	return fmt.Errorf("no object stores checkpoint sequence=%d: %w", content.Sequence, ErrInsufficientCopies)
+}

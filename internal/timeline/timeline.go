@@ -1,0 +1,171 @@
+// Package timeline is the budget arithmetic of one cell: piecewise-constant
+// power and heat limits against the sum of the cell's reservations.
+//
+// The package is pure. Times are Unix milliseconds, and power and heat are milliwatts.
+package timeline
+
+import (
+	"math"
+	"slices"
+)
+
+// Forever is the end of the last step.
+const Forever = math.MaxInt64
+
+// Load is an amount of power and heat.
+type Load struct {
+	Power, Heat int64
+}
+
+// Plus returns the sum of l and other.
+func (l Load) Plus(other Load) Load { return Load{l.Power + other.Power, l.Heat + other.Heat} }
+
+// Minus returns the difference of l and other.
+func (l Load) Minus(other Load) Load { return Load{l.Power - other.Power, l.Heat - other.Heat} }
+
+// FitsIn reports whether l is at most limit in both dimensions.
+func (l Load) FitsIn(limit Load) bool { return l.Power <= limit.Power && l.Heat <= limit.Heat }
+
+// Step holds from Start until the next step's Start.
+type Step struct {
+	Start    int64
+	Limit    Load
+	Reserved Load
+}
+
+// Free returns the unreserved part of the limit. It is negative in an overcommitted step.
+func (s Step) Free() Load { return s.Limit.Minus(s.Reserved) }
+
+// Limit holds from Start until the next limit's Start.
+type Limit struct {
+	Start int64
+	Load  Load
+}
+
+// Timeline is a step function with no two equal adjacent steps. It is exact
+// from the start of its first step, and ignores changes before that time.
+type Timeline struct {
+	steps []Step
+}
+
+// New returns a timeline with zero limits and no reservations.
+func New() Timeline { return Timeline{steps: []Step{{}}} }
+
+// Clone returns an independent copy.
+func (t *Timeline) Clone() Timeline { return Timeline{steps: slices.Clone(t.steps)} }
+
+// Steps returns the steps from the one that contains the time from. The slice
+// is read-only, and valid until the timeline changes.
+func (t *Timeline) Steps(from int64) []Step { return t.steps[t.findStep(from):] }
+
+// At returns the step that contains time.
+func (t *Timeline) At(time int64) Step { return t.steps[t.findStep(time)] }
+
+// Add reserves load over [start, end).
+func (t *Timeline) Add(start, end int64, load Load) {
+	start = max(start, t.steps[0].Start)
+	if start >= end {
+		return
+	}
+	first := t.splitAt(start)
+	last := t.splitAt(end)
+	for index := first; index < last; index++ {
+		t.steps[index].Reserved = t.steps[index].Reserved.Plus(load)
+	}
+	t.mergeWithPrevious(last)
+	t.mergeWithPrevious(first)
+}
+
+// Remove releases a load that Add reserved.
+func (t *Timeline) Remove(start, end int64, load Load) { t.Add(start, end, Load{}.Minus(load)) }
+
+// SetLimits replaces the limits, which are in ascending order. The first one
+// also holds before its Start, and no limits means zero.
+func (t *Timeline) SetLimits(limits []Limit) {
+	if len(limits) == 0 {
+		limits = []Limit{{}}
+	}
+	merged := make([]Step, 0, len(t.steps)+len(limits))
+	steps, start := t.steps, t.steps[0].Start
+	for start != Forever {
+		for len(steps) > 1 && steps[1].Start <= start {
+			steps = steps[1:]
+		}
+		for len(limits) > 1 && limits[1].Start <= start {
+			limits = limits[1:]
+		}
+		step := Step{Start: start, Limit: limits[0].Load, Reserved: steps[0].Reserved}
+		if len(merged) == 0 || !haveEqualLoads(merged[len(merged)-1], step) {
+			merged = append(merged, step)
+		}
+		start = Forever
+		if len(steps) > 1 {
+			start = steps[1].Start
+		}
+		if len(limits) > 1 {
+			start = min(start, limits[1].Start)
+		}
+	}
+	t.steps = merged
+}
+
+// Trim discards the steps that end at or before now.
+func (t *Timeline) Trim(now int64) { t.steps = slices.Delete(t.steps, 0, t.findStep(now)) }
+
+// FindOvercommit returns the first step that contains or follows the time
+// from and whose reservations exceed its limit.
+func (t *Timeline) FindOvercommit(from int64) (Step, bool) {
+	for _, step := range t.Steps(from) {
+		if !step.Reserved.FitsIn(step.Limit) {
+			return step, true
+		}
+	}
+	return Step{}, false
+}
+
+// MinimumFree returns the load that is free throughout [start, end).
+func (t *Timeline) MinimumFree(start, end int64) Load {
+	steps := t.Steps(start)
+	free := steps[0].Free()
+	for _, step := range steps[1:] {
+		if step.Start >= end {
+			break
+		}
+		free = Load{min(free.Power, step.Free().Power), min(free.Heat, step.Free().Heat)}
+	}
+	return free
+}
+
+// findStep returns the index of the step that contains time, or 0 for an earlier time.
+func (t *Timeline) findStep(time int64) int {
+	low, high := 0, len(t.steps)
+	for high-low > 1 {
+		middle := (low + high) / 2
+		if t.steps[middle].Start <= time {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// splitAt returns the index of a step that starts at time, inserting one if necessary.
+func (t *Timeline) splitAt(time int64) int {
+	index := t.findStep(time)
+	step := t.steps[index]
+	if step.Start == time {
+		return index
+	}
+	step.Start = time
+	t.steps = slices.Insert(t.steps, index+1, step)
+	return index + 1
+}
+
+func (t *Timeline) mergeWithPrevious(index int) {
+	if index > 0 && haveEqualLoads(t.steps[index-1], t.steps[index]) {
+		t.steps = slices.Delete(t.steps, index, index+1)
+	}
+}
+
+func haveEqualLoads(a, b Step) bool { return a.Limit == b.Limit && a.Reserved == b.Reserved }
