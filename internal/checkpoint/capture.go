@@ -1,0 +1,275 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+// CaptureRequest describes a version to create from local directories.
+type CaptureRequest struct {
+	Object  ObjectID
+	Version Version
+	// State and Result are nil if the version has no such tree.
+	State    *Source
+	Result   *Source
+	Metadata []byte
+	// MaxBytes, if positive, bounds the data of both trees together.
+	MaxBytes int64
+}
+
+// Capture stores the request's directories as a verified version, writing only
+// the chunks that the object lacks.
+//
+// The version is consistent if nothing writes to the directories meanwhile.
+// Otherwise it is a pre-copy: well-formed, but only useful to shrink the next
+// capture and its transfer.
+func (s *Store) Capture(ctx context.Context, request CaptureRequest) (Snapshot, error) {
+	snapshot, err := s.captureVersion(ctx, request)
+	if err != nil {
+		return Snapshot{}, fmt.Errorf("capture object %d version %s: %w", request.Object, request.Version, err)
+	}
+	return snapshot, nil
+}
+
+func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Snapshot, error) {
+	o, err := s.openObject(request.Object)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	defer o.close()
+	var trees [treeKindCount]*treeCapture
+	var totalBytes int64
+	for kind, source := range []*Source{request.State, request.Result} {
+		if source == nil {
+			continue
+		}
+		root, err := os.OpenRoot(source.directory)
+		if err != nil {
+			return Snapshot{}, err
+		}
+		defer root.Close()
+		if trees[kind], err = o.planCapture(ctx, source, root, TreeKind(kind)); err != nil {
+			return Snapshot{}, err
+		}
+		totalBytes += trees[kind].totalBytes
+	}
+	w := o.newWriter(totalBytes)
+	defer w.close()
+	quota := &byteQuota{limit: request.MaxBytes}
+	var manifests [treeKindCount]*pb.Manifest
+	for kind, tree := range trees {
+		if tree == nil {
+			continue
+		}
+		tree.writer, tree.quota = w, quota
+		if manifests[kind], err = tree.captureFiles(ctx); err != nil {
+			return Snapshot{}, err
+		}
+	}
+	captured, err := newRecord(request.Object, request.Version, request.Metadata, manifests)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return captured.Snapshot, w.commit(captured)
+}
+
+// byteQuota stops a capture as soon as it has seen too much data.
+type byteQuota struct {
+	limit int64
+	used  atomic.Int64
+}
+
+func (q *byteQuota) consume(size int) error {
+	if q.limit > 0 && q.used.Add(int64(size)) > q.limit {
+		return fmt.Errorf("files hold more than MaxBytes=%d: %w", q.limit, ErrTooLarge)
+	}
+	return nil
+}
+
+// treeCapture is the capture of one tree.
+type treeCapture struct {
+	*scan
+	source    *Source
+	cache     *fileCache
+	chunkSize int64
+	// Files changed before cacheBeforeNanos are cached for the next capture.
+	cacheBeforeNanos int64
+
+	writer       *writer
+	quota        *byteQuota
+	removedPaths sync.Map
+}
+
+func (o *object) planCapture(ctx context.Context, source *Source, root *os.Root, kind TreeKind) (*treeCapture, error) {
+	scanned, err := scanTree(ctx, root)
+	if err != nil {
+		return nil, err
+	}
+	t := &treeCapture{scan: scanned, source: source, cache: source.getCache()}
+	previousSize := t.cache.chunkSize
+	if previousSize == 0 {
+		previousSize = o.findLatestChunkSize(kind)
+	}
+	t.chunkSize = chooseChunkSize(scanned.totalBytes, previousSize)
+	isReliable, err := source.hasReliableChangeTimes()
+	if isReliable {
+		t.cacheBeforeNanos = scanned.startedAt.Add(-source.racyWindow).UnixNano()
+	}
+	return t, err
+}
+
+// findLatestChunkSize returns the chunk size of the newest version's tree, or 0.
+// It is only a hint, so errors are ignored.
+func (o *object) findLatestChunkSize(kind TreeKind) int64 {
+	versions, _ := o.store.listVersions(o.id)
+	for _, version := range slices.Backward(versions) {
+		if stored, err := o.store.readRecord(o.id, version); err == nil {
+			return stored.manifests[kind].GetChunkSize()
+		}
+	}
+	return 0
+}
+
+func (t *treeCapture) isCacheable(file *pb.Entry) bool {
+	return t.fingerprints[file].changedNanos < t.cacheBeforeNanos
+}
+
+func (t *treeCapture) captureFiles(ctx context.Context) (*pb.Manifest, error) {
+	var segments []segment
+	for _, entry := range t.entries {
+		if entry.Size > 0 {
+			entry.ChunkDigests = make([]byte, divideRoundingUp(entry.Size, t.chunkSize)*digestSize)
+			segments = appendSegments(segments, entry, t.chunkSize)
+		}
+	}
+	err := forEachParallel(ctx, len(segments), func(index int, scratch *buffer) error {
+		part := segments[index]
+		if !t.reuseSegment(part, scratch) {
+			return t.readSegment(part, scratch)
+		}
+		for chunkIndex := part.first; chunkIndex < part.end; chunkIndex++ {
+			if c := getChunk(part.file, t.chunkSize, chunkIndex); !c.isHole() {
+				if err := t.quota.consume(c.size); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := slices.DeleteFunc(t.entries, func(entry *pb.Entry) bool {
+		path := entry.Path
+		if entry.Kind == pb.EntryKind_ENTRY_KIND_HARD_LINK {
+			path = entry.Target
+		}
+		_, isRemoved := t.removedPaths.Load(string(path))
+		return isRemoved
+	})
+	cache := &fileCache{chunkSize: t.chunkSize, chunkDigests: map[fingerprint][]byte{}}
+	for _, entry := range entries {
+		if entry.Size > 0 && t.isCacheable(entry) {
+			cache.chunkDigests[t.fingerprints[entry]] = entry.ChunkDigests
+		}
+	}
+	t.source.setCache(cache)
+	return &pb.Manifest{ChunkSize: t.chunkSize, Entries: entries}, nil
+}
+
+// reuseSegment takes a segment's digests from the cache, if the file is
+// unchanged and the object still has the chunks.
+func (t *treeCapture) reuseSegment(part segment, scratch *buffer) bool {
+	cached := t.cache.chunkDigests[t.fingerprints[part.file]]
+	if cached == nil || t.cache.chunkSize != t.chunkSize {
+		return false
+	}
+	cachedFile := &pb.Entry{Size: part.file.Size, ChunkDigests: cached}
+	for index := part.first; index < part.end; index++ {
+		if c := getChunk(cachedFile, t.chunkSize, index); !c.isHole() && !t.writer.hasChunk(c, scratch) {
+			return false
+		}
+	}
+	copy(part.file.ChunkDigests[part.first*digestSize:], cached[part.first*digestSize:part.end*digestSize])
+	return true
+}
+
+// openScannedFile opens a file, or returns nil if the job has replaced it.
+func (t *treeCapture) openScannedFile(entry *pb.Entry) (*os.File, error) {
+	// O_NONBLOCK keeps the open from hanging if the path has become a FIFO.
+	file, err := t.root.OpenFile(string(entry.Path), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if isRemoved(err) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var status unix.Stat_t
+	err = unix.Fstat(int(file.Fd()), &status)
+	if err != nil || status.Mode&unix.S_IFMT != unix.S_IFREG || (inodeID{status.Dev, status.Ino}) != t.fingerprints[entry].inode {
+		return nil, errors.Join(os.NewSyscallError("fstat", err), file.Close())
+	}
+	return file, nil
+}
+
+// readSegment hashes a segment and stores its new chunks. What a running job
+// has truncated since the scan reads as zeros.
+func (t *treeCapture) readSegment(part segment, scratch *buffer) error {
+	file, err := t.openScannedFile(part.file)
+	if file == nil {
+		t.removedPaths.Store(string(part.file.Path), true)
+		return err
+	}
+	defer file.Close()
+	start := part.first * t.chunkSize
+	dataOffset, err := file.Seek(start, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return nil // only a hole follows
+	}
+	if err == nil && t.isCacheable(part.file) {
+		err = writeProtectRange(file, start, (part.end-part.first)*t.chunkSize)
+	}
+	if err != nil {
+		return err
+	}
+	size := int(min(t.chunkSize, part.file.Size))
+	memory := scratch.resize(2 * size)
+	checkScratch := &buffer{memory[size:]}
+	for index := dataOffset / t.chunkSize; index < part.end; index++ {
+		data := memory[:getChunk(part.file, t.chunkSize, index).size]
+		readCount, err := file.ReadAt(data, index*t.chunkSize)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		clear(data[readCount:])
+		digest, err := t.storeChunk(data, checkScratch)
+		if err != nil {
+			return err
+		}
+		copy(part.file.ChunkDigests[index*digestSize:], digest[:])
+	}
+	return nil
+}
+
+// storeChunk returns the digest of data, which is zero for a hole.
+func (t *treeCapture) storeChunk(data []byte, scratch *buffer) (Digest, error) {
+	if data[0] == 0 && bytes.Equal(data[1:], data[:len(data)-1]) {
+		return Digest{}, nil
+	}
+	c := chunk{computeDigest(data), len(data)}
+	if err := t.quota.consume(c.size); err != nil || t.writer.hasChunk(c, scratch) {
+		return c.digest, err
+	}
+	return c.digest, t.writer.addChunk(c, data)
+}

@@ -1,0 +1,132 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
+
+// limiterBurst is the unused time that a limiter may make up for. It absorbs
+// late timers.
+const limiterBurst = 20 * time.Millisecond
+
+// Priority orders transfers: a lower value goes first.
+type Priority int64
+
+// rank orders a limiter's waiters by priority, then by their transfer's start.
+type rank struct {
+	priority Priority
+	ticket   uint64
+}
+
+// Limiter is a token bucket that serves its waiters in strict order. Transfers
+// are therefore queued instead of sharing the rate, and the most valuable one
+// finishes as early as possible; a later one gets whatever the earlier ones
+// cannot use. A nil Limiter is unlimited. An idle one has no timer or goroutine.
+type Limiter struct {
+	mutex          sync.Mutex
+	bytesPerSecond float64
+	tokens         float64 // negative after a grant that has not been paid for
+	refilledAt     time.Time
+	waiters        []*waiter // in arrival order
+	timer          *time.Timer
+}
+
+type waiter struct {
+	rank    rank
+	bytes   int
+	granted chan struct{}
+}
+
+// NewLimiter returns a limiter with the given rate. See [Limiter.SetRate].
+func NewLimiter(bytesPerSecond float64) *Limiter {
+	return &Limiter{bytesPerSecond: bytesPerSecond, refilledAt: time.Now()}
+}
+
+// SetRate changes the rate at once, for waiters too. A rate of 0 blocks every
+// transfer without failing it, and +Inf removes the limit.
+func (l *Limiter) SetRate(bytesPerSecond float64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.refill()
+	l.bytesPerSecond = bytesPerSecond
+	l.dispatch()
+}
+
+func (l *Limiter) getRate() float64 {
+	if l == nil {
+		return math.Inf(1)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.bytesPerSecond
+}
+
+// Wait blocks until byteCount bytes may pass, after the transfers of the same
+// priority.
+func (l *Limiter) Wait(ctx context.Context, priority Priority, byteCount int) error {
+	return l.waitWithRank(ctx, rank{priority, math.MaxUint64}, byteCount)
+}
+
+func (l *Limiter) waitWithRank(ctx context.Context, r rank, byteCount int) error {
+	if l == nil {
+		return nil
+	}
+	w := &waiter{rank: r, bytes: byteCount, granted: make(chan struct{})}
+	l.mutex.Lock()
+	l.waiters = append(l.waiters, w)
+	l.dispatch()
+	l.mutex.Unlock()
+	select {
+	case <-w.granted:
+		return nil
+	case <-ctx.Done():
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.removeWaiter(w)
+		return context.Cause(ctx)
+	}
+}
+
+func (l *Limiter) removeWaiter(w *waiter) {
+	l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
+}
+
+func (l *Limiter) refill() {
+	now := time.Now()
+	if math.IsInf(l.bytesPerSecond, 1) {
+		l.tokens = 0
+	} else {
+		earned := now.Sub(l.refilledAt).Seconds() * l.bytesPerSecond
+		l.tokens = min(l.tokens+earned, limiterBurst.Seconds()*l.bytesPerSecond)
+	}
+	l.refilledAt = now
+}
+
+// dispatch grants to the best waiters while the bucket is not in debt, and sets
+// a timer for the end of the debt.
+func (l *Limiter) dispatch() {
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+	for len(l.waiters) > 0 && l.bytesPerSecond > 0 {
+		if l.refill(); l.tokens < 0 {
+			seconds := min(-l.tokens/l.bytesPerSecond, time.Hour.Seconds())
+			l.timer = time.AfterFunc(time.Duration(seconds*float64(time.Second))+1, func() {
+				l.mutex.Lock()
+				defer l.mutex.Unlock()
+				l.dispatch()
+			})
+			return
+		}
+		best := slices.MinFunc(l.waiters, func(a, b *waiter) int {
+			return cmp.Or(cmp.Compare(a.rank.priority, b.rank.priority), cmp.Compare(a.rank.ticket, b.rank.ticket))
+		})
+		l.removeWaiter(best)
+		l.tokens -= float64(best.bytes)
+		close(best.granted)
+	}
+}

@@ -1,0 +1,157 @@
+package checkpoint
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"sync"
+)
+
+const (
+	// packMagic ends in the format version.
+	packMagic       = "UMBRAPK1"
+	packSuffix      = ".pack"
+	packEntrySize   = digestSize + 4
+	packTrailerSize = 4 + digestSize + len(packMagic)
+	// A pack is sealed at this size, while the next one is being written.
+	targetPackBytes = 32 << 20
+)
+
+// pack is a file of concatenated chunks:
+//
+//	chunks | per chunk: digest, size (uint32) | chunk count (uint32) | index digest | magic
+type pack struct {
+	number    uint64
+	path      string
+	chunks    []chunk
+	dataBytes int64
+
+	openOnce sync.Once
+	file     *os.File
+	openErr  error
+}
+
+// location is where a chunk is stored.
+type location struct {
+	pack   *pack
+	offset int64
+	size   int
+}
+
+// openFile returns the pack's file, which stays open until the object closes.
+func (p *pack) openFile() (*os.File, error) {
+	p.openOnce.Do(func() {
+		if p.file == nil {
+			p.file, p.openErr = os.Open(p.path)
+		}
+	})
+	return p.file, p.openErr
+}
+
+// readAt fills data with the chunk at this location, without verifying it.
+func (l location) readAt(data []byte) error {
+	file, err := l.pack.openFile()
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", err, ErrCorrupt)
+	}
+	if err == nil {
+		_, err = file.ReadAt(data, l.offset)
+	}
+	return classifyReadError(err)
+}
+
+// appendChunk writes one chunk to an unsealed pack.
+func (p *pack) appendChunk(c chunk, data []byte) (location, error) {
+	written := location{p, p.dataBytes, c.size}
+	if _, err := p.file.Write(data); err != nil {
+		return location{}, err
+	}
+	p.chunks = append(p.chunks, c)
+	p.dataBytes += int64(c.size)
+	return written, nil
+}
+
+// seal appends the index, verifies the whole file from the disk and gives it
+// its final name.
+func (p *pack) seal() error {
+	index := make([]byte, 0, len(p.chunks)*packEntrySize+packTrailerSize)
+	for _, c := range p.chunks {
+		index = binary.LittleEndian.AppendUint32(append(index, c.digest[:]...), uint32(c.size))
+	}
+	digest := computeDigest(index)
+	index = binary.LittleEndian.AppendUint32(index, uint32(len(p.chunks)))
+	if _, err := p.file.Write(append(append(index, digest[:]...), packMagic...)); err != nil {
+		return err
+	}
+	if err := syncAndEvict(p.file); err != nil {
+		return err
+	}
+	if err := p.verify(); err != nil {
+		return fmt.Errorf("read back %s: %w", p.path, err)
+	}
+	return os.Rename(p.file.Name(), p.path)
+}
+
+func (p *pack) verify() error {
+	reader := bufio.NewReaderSize(io.NewSectionReader(p.file, 0, p.dataBytes), int(min(p.dataBytes, 256<<10)))
+	var scratch buffer
+	for _, c := range p.chunks {
+		data := scratch.resize(c.size)
+		if _, err := io.ReadFull(reader, data); err != nil {
+			return classifyReadError(err)
+		}
+		if err := c.verify(data); err != nil {
+			return err
+		}
+	}
+	stored, err := readPackIndex(p.file)
+	if err == nil && !slices.Equal(stored, p.chunks) {
+		return fmt.Errorf("pack index differs from the one written: %w", ErrCorrupt)
+	}
+	return err
+}
+
+// loadIndex reads the chunk list of a sealed pack.
+func (p *pack) loadIndex() error {
+	file, err := os.Open(p.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	p.chunks, err = readPackIndex(file)
+	p.dataBytes = sumChunkSizes(p.chunks)
+	return err
+}
+
+func readPackIndex(file *os.File) ([]chunk, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	var trailer [packTrailerSize]byte
+	trailerOffset := info.Size() - int64(packTrailerSize)
+	if _, err := file.ReadAt(trailer[:], max(0, trailerOffset)); err != nil {
+		return nil, classifyReadError(err)
+	}
+	indexSize := int64(binary.LittleEndian.Uint32(trailer[:])) * packEntrySize
+	if string(trailer[4+digestSize:]) != packMagic || indexSize > trailerOffset {
+		return nil, fmt.Errorf("pack %s has an invalid trailer: %w", file.Name(), ErrCorrupt)
+	}
+	index := make([]byte, indexSize)
+	if _, err := file.ReadAt(index, trailerOffset-indexSize); err != nil {
+		return nil, classifyReadError(err)
+	}
+	if computeDigest(index) != Digest(trailer[4:]) {
+		return nil, fmt.Errorf("index of pack %s does not match its digest: %w", file.Name(), ErrCorrupt)
+	}
+	chunks := make([]chunk, 0, indexSize/packEntrySize)
+	for entry := range slices.Chunk(index, packEntrySize) {
+		chunks = append(chunks, chunk{Digest(entry), int(binary.LittleEndian.Uint32(entry[digestSize:]))})
+	}
+	return chunks, nil
+}

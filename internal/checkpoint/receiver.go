@@ -1,0 +1,254 @@
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+const (
+	// A request covers batchDuration at the receive rate, and requestWindow of them
+	// may be unanswered on a stream. Their product bounds the burst that a delayed
+	// sender can cause.
+	batchDuration = 10 * time.Millisecond
+	requestWindow = 4
+	// maxBatchChunks keeps a request for tiny files within one frame.
+	maxBatchChunks = 4096
+
+	// One TLS stream is limited to about 1 GB/s by one core, so a transfer that is
+	// large and may be fast gets parallel streams.
+	extraStreamCount          = 3
+	minParallelBytes          = 32 << 20
+	minParallelBytesPerSecond = 250e6
+)
+
+// receiver requests and stores one version.
+type receiver struct {
+	transfer
+	// openStream returns another stream to the sender, which lives until ctx ends.
+	openStream    func(ctx context.Context) (*stream, error)
+	onVerified    func(Snapshot)
+	bytesReceived atomic.Int64
+}
+
+// receiveVersion receives the version offered on main while forwarding it along
+// chain, and returns the receipts of chain.
+func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Receipt, error) {
+	offered, err := r.receiveRecord(main)
+	if err != nil {
+		return Snapshot{}, nil, err
+	}
+	o, err := r.config.Store.openObject(r.id)
+	if err != nil {
+		return Snapshot{}, nil, err
+	}
+	defer o.close()
+	w := o.newWriter(offered.State.Bytes + offered.Result.Bytes)
+	defer w.close()
+	missing, err := w.findMissingChunks(main.ctx, listChunks(offered))
+	if err != nil {
+		return Snapshot{}, nil, err
+	}
+
+	forwardCtx, stopForwarding := context.WithCancel(main.ctx)
+	defer stopForwarding()
+	var forwarding sync.WaitGroup
+	var receipts []Receipt
+	if len(chain) > 0 {
+		forwarder := r.newSender(o, offered)
+		forwarder.writer, forwarder.awaitedChunks = w, make(map[Digest]bool, len(missing))
+		for _, c := range missing {
+			forwarder.awaitedChunks[c.digest] = true
+		}
+		forwarding.Go(func() { receipts, _ = forwarder.pushChain(forwardCtx, chain) }) // receipts hold the error
+	}
+	err = r.receiveChunks(main, missing, w)
+	if err == nil {
+		err = w.commit(offered)
+	}
+	if err != nil {
+		stopForwarding()
+	} else if r.onVerified != nil {
+		r.onVerified(offered.Snapshot)
+	}
+	forwarding.Wait()
+	return offered.Snapshot, receipts, err
+}
+
+func (r *receiver) receiveRecord(main *stream) (*record, error) {
+	offer := &pb.Offer{}
+	if err := main.readMessage(frameOffer, offer); err != nil {
+		return nil, err
+	}
+	size := offer.RecordSize
+	if size <= 0 || size > int64(maxRecordBytes) || int64(len(offer.PieceDigests)) != divideRoundingUp(size, recordPieceSize)*digestSize {
+		return nil, main.newProtocolError("an offer with record_size=%d and %d bytes of digests", size, len(offer.PieceDigests))
+	}
+	layout := &pb.Entry{Size: size, ChunkDigests: offer.PieceDigests}
+	pieces := make([]chunk, countChunks(layout))
+	for index := range pieces {
+		pieces[index] = getChunk(layout, recordPieceSize, int64(index))
+	}
+	var encoded []byte
+	err := r.pullChunks(main.ctx, main, &chunkQueue{chunks: pieces}, func(_ chunk, data []byte) error {
+		encoded = append(encoded, data...) // one stream delivers in order
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return decodeRecord(encoded, r.id, r.version)
+}
+
+// findMissingChunks returns the chunks that must be added, in the given order.
+func (w *writer) findMissingChunks(ctx context.Context, chunks []chunk) ([]chunk, error) {
+	isPresent := make([]bool, len(chunks))
+	err := forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
+		isPresent[index] = w.hasChunk(chunks[index], scratch)
+		return nil
+	})
+	var missing []chunk
+	for index, c := range chunks {
+		if !isPresent[index] {
+			missing = append(missing, c)
+		}
+	}
+	return missing, err
+}
+
+// receiveChunks adds chunks to w, over parallel streams if that pays.
+func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error {
+	if len(chunks) == 0 {
+		return nil
+	}
+	queue := &chunkQueue{chunks: chunks}
+	ctx, cancel := context.WithCancelCause(main.ctx)
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(chunks)))
+	complete := make(chan struct{})
+	pull := func(s *stream) {
+		err := r.pullChunks(ctx, s, queue, func(c chunk, data []byte) error {
+			err := w.addChunk(c, data)
+			if err == nil && remainingCount.Add(-1) == 0 {
+				close(complete)
+			}
+			return err
+		})
+		if err != nil {
+			cancel(err)
+		}
+	}
+	var extraStreams sync.WaitGroup
+	defer extraStreams.Wait()
+	defer cancel(nil) // also ends the attempts to open a stream
+	if sumChunkSizes(chunks) >= minParallelBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
+		for range extraStreamCount {
+			extraStreams.Go(func() {
+				if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
+					pull(extra)
+					extra.finish(nil, context.Cause(ctx))
+				}
+			})
+		}
+	}
+	pull(main)
+	select {
+	case <-complete:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// chunkQueue distributes chunks among the streams of a transfer.
+type chunkQueue struct {
+	mutex  sync.Mutex
+	chunks []chunk
+}
+
+// takeBatch removes up to maxBytes of chunks, and at least one if any is left.
+func (q *chunkQueue) takeBatch(maxBytes int) []chunk {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count, size := 0, 0
+	for count < min(len(q.chunks), maxBatchChunks) && (count == 0 || size+q.chunks[count].size <= maxBytes) {
+		size += q.chunks[count].size
+		count++
+	}
+	batch := q.chunks[:count]
+	q.chunks = q.chunks[count:]
+	return batch
+}
+
+// pullChunks requests chunks from queue on s until none is left, and passes each
+// verified one to store.
+func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue, store func(chunk, []byte) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// One more batch is being read, and one more is waiting to enter.
+	requested := make(chan []chunk, requestWindow-2)
+	group.Go(func() error {
+		defer close(requested)
+		return r.requestBatches(ctx, s, queue, requested)
+	})
+	group.Go(func() error {
+		for batch := range requested {
+			if err := r.readBatch(ctx, s, batch, store); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk) error {
+	limiter := r.config.ReceiveLimiter
+	for {
+		batch := queue.takeBatch(int(min(max(limiter.getRate()*batchDuration.Seconds(), minChunkSize), maxFrameBytes)))
+		if len(batch) == 0 {
+			return nil
+		}
+		if err := limiter.waitWithRank(ctx, r.rank, countWireBytes(int(sumChunkSizes(batch)))); err != nil {
+			return err
+		}
+		digests := make([]byte, 0, len(batch)*digestSize)
+		for _, c := range batch {
+			digests = append(digests, c.digest[:]...)
+		}
+		if err := s.writeFrame(frameRequest, digests); err != nil {
+			return err
+		}
+		select {
+		case requested <- batch:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store func(chunk, []byte) error) error {
+	data, err := s.expectFrame(ctx, frameData)
+	if err != nil {
+		return err
+	}
+	if expected := sumChunkSizes(batch); int64(len(data)) != expected {
+		return s.newProtocolError("%d bytes of chunks, expected %d", len(data), expected)
+	}
+	r.bytesReceived.Add(int64(len(data)))
+	for _, c := range batch {
+		if err := c.verify(data[:c.size]); err != nil {
+			return fmt.Errorf("receive from %s: %w", s.peerName, err)
+		}
+		if err := store(c, data[:c.size]); err != nil {
+			return err
+		}
+		data = data[c.size:]
+	}
+	return nil
+}

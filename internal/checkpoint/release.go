@@ -1,0 +1,209 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+const (
+	// Packs with less than smallPackBytes of live data are merged once there are
+	// more than maxSmallPackCount, since opening an object reads every pack's index.
+	smallPackBytes    = 1 << 20
+	maxSmallPackCount = 16
+)
+
+// ReleaseBefore deletes the versions older than oldest, and compacts the rest.
+// Like every release, it neither waits for nor disturbs operations in progress:
+// their chunks are deleted when the last of them ends.
+func (s *Store) ReleaseBefore(ctx context.Context, id ObjectID, oldest Version) error {
+	o := s.acquireObject(id)
+	removedCount, err := o.removeVersions(func(version Version) bool { return version.Compare(oldest) < 0 })
+	if removedCount > 0 {
+		o.requestSweep()
+		err = errors.Join(err, o.compact(ctx))
+	}
+	return errors.Join(err, o.close())
+}
+
+// ReleaseState deletes the state tree of every version, and compacts the rest.
+func (s *Store) ReleaseState(ctx context.Context, id ObjectID) error {
+	o := s.acquireObject(id)
+	changedCount, err := o.removeStateTrees()
+	if changedCount > 0 {
+		o.requestSweep()
+		err = errors.Join(err, o.compact(ctx))
+	}
+	return errors.Join(err, o.close())
+}
+
+// ReleaseObject deletes an object. A version that is being written meanwhile
+// survives, and needs another release.
+func (s *Store) ReleaseObject(id ObjectID) error {
+	o := s.acquireObject(id)
+	_, err := o.removeVersions(func(Version) bool { return true })
+	o.requestSweep()
+	return errors.Join(err, o.close())
+}
+
+func (o *object) requestSweep() {
+	o.store.mutex.Lock()
+	defer o.store.mutex.Unlock()
+	o.isSweepRequested = true
+}
+
+func (o *object) removeVersions(isReleased func(Version) bool) (removedCount int, err error) {
+	o.versionMutex.Lock()
+	defer o.versionMutex.Unlock()
+	versions, err := o.store.listVersions(o.id)
+	for _, version := range versions {
+		if isReleased(version) {
+			err = errors.Join(err, os.Remove(o.store.getVersionPath(o.id, version)))
+			removedCount++
+		}
+	}
+	return removedCount, err
+}
+
+func (o *object) removeStateTrees() (changedCount int, err error) {
+	o.versionMutex.Lock()
+	defer o.versionMutex.Unlock()
+	records, err := o.store.readRecords(o.id)
+	if err != nil {
+		return 0, err
+	}
+	for _, stored := range records {
+		if !stored.State.Exists() {
+			continue
+		}
+		stored.manifests[StateTree] = nil
+		reduced, err := newRecord(o.id, stored.Version, stored.Metadata, stored.manifests)
+		if err != nil {
+			return changedCount, err
+		}
+		temporaryPath, err := o.writeTemporaryRecord(reduced)
+		if err != nil {
+			return changedCount, err
+		}
+		changedCount++
+		if err := os.Rename(temporaryPath, o.store.getVersionPath(o.id, stored.Version)); err != nil {
+			return changedCount, err
+		}
+	}
+	return changedCount, nil
+}
+
+// groupLiveChunks returns, for each pack, the chunks that some version reads
+// from it.
+func (o *object) groupLiveChunks() (map[*pack][]chunk, error) {
+	records, err := o.store.readRecords(o.id)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.loadIndex(); err != nil {
+		return nil, err
+	}
+	liveChunks := map[*pack][]chunk{}
+	for _, c := range listChunks(records...) {
+		if stored, exists := o.findChunk(c.digest); exists {
+			liveChunks[stored.pack] = append(liveChunks[stored.pack], c)
+		}
+	}
+	return liveChunks, nil
+}
+
+// selectChunksToCopy returns the live chunks of the packs worth rewriting. Packs
+// that are mostly garbage are rewritten once garbage exceeds the live data, which
+// bounds both the space and the bytes copied per byte freed.
+func selectChunksToCopy(liveChunks map[*pack][]chunk) []chunk {
+	var liveBytes, storedBytes int64
+	smallPackCount := 0
+	for p, chunks := range liveChunks {
+		size := sumChunkSizes(chunks)
+		liveBytes += size
+		storedBytes += p.dataBytes
+		if size < smallPackBytes {
+			smallPackCount++
+		}
+	}
+	var selected []chunk
+	for p, chunks := range liveChunks {
+		size := sumChunkSizes(chunks)
+		isMostlyGarbage := storedBytes > 2*liveBytes && p.dataBytes > 2*size
+		if isMostlyGarbage || smallPackCount > maxSmallPackCount && size < smallPackBytes {
+			selected = append(selected, chunks...)
+		}
+	}
+	return selected
+}
+
+// compact copies live chunks out of wasteful packs, which leaves those packs to
+// the sweep. A crash at any point leaves at worst two copies of a chunk.
+func (o *object) compact(ctx context.Context) error {
+	liveChunks, err := o.groupLiveChunks()
+	if err != nil {
+		return err
+	}
+	chunks := selectChunksToCopy(liveChunks)
+	if len(chunks) == 0 {
+		return nil
+	}
+	w := o.newWriter(0)
+	defer w.close()
+	err = forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
+		data, err := o.readChunk(chunks[index], scratch)
+		if err != nil {
+			return err
+		}
+		return w.addChunk(chunks[index], data)
+	})
+	if err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+// sweep deletes temporary files and the packs that no version reads from, or
+// the whole directory if no version is left. The object must have no user.
+func (o *object) sweep() error {
+	versions, err := o.store.listVersions(o.id)
+	if err != nil {
+		return err
+	}
+	if len(versions) == 0 {
+		o.updateHealth(func(h *health) { *h = health{} })
+		return os.RemoveAll(o.directory)
+	}
+	liveChunks, err := o.groupLiveChunks()
+	if err != nil {
+		return err
+	}
+	livePaths := map[string]bool{}
+	for p := range liveChunks {
+		livePaths[p.path] = true
+	}
+	names, err := listDirectory(o.directory)
+	if err != nil {
+		return err
+	}
+	var deadPaths []string
+	for _, name := range names {
+		path := filepath.Join(o.directory, name)
+		if strings.HasSuffix(name, temporarySuffix) || strings.HasSuffix(name, packSuffix) && !livePaths[path] {
+			deadPaths = append(deadPaths, path)
+		}
+	}
+	if len(deadPaths) == 0 {
+		return nil
+	}
+	// Released versions must stay deleted, and compacted packs must be durable.
+	if err := syncDirectory(o.directory); err != nil {
+		return err
+	}
+	for _, path := range deadPaths {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"sync/atomic"
+)
+
+// Scrub reads every version of an object from the disk, and returns [ErrCorrupt]
+// if any is damaged. The store then treats the damaged chunks as missing, so that
+// receiving or capturing the version again repairs it.
+func (s *Store) Scrub(ctx context.Context, id ObjectID) error {
+	o, err := s.openObject(id)
+	if err != nil {
+		return err
+	}
+	defer o.close()
+	if err := o.evictFiles(); err != nil {
+		return err
+	}
+	versions, err := s.listVersions(id)
+	if err != nil {
+		return err
+	}
+	var records []*record
+	var recordErr error
+	for _, version := range versions {
+		stored, err := s.readRecord(id, version)
+		if err == nil {
+			records = append(records, stored)
+		} else if !errors.Is(err, ErrNotFound) { // released meanwhile
+			recordErr = err
+		}
+	}
+	chunks := listChunks(records...)
+	var corruptCount atomic.Int64
+	err = forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
+		_, err := o.readChunk(chunks[index], scratch)
+		if errors.Is(err, ErrCorrupt) {
+			corruptCount.Add(1)
+			return nil
+		}
+		return err
+	})
+	if err == nil && corruptCount.Load() > 0 {
+		err = fmt.Errorf("object %d: %d of %d chunks are damaged or missing: %w", id, corruptCount.Load(), len(chunks), ErrCorrupt)
+	}
+	return errors.Join(recordErr, err)
+}
+
+// evictFiles drops the object's files from the page cache.
+func (o *object) evictFiles() error {
+	root, err := os.OpenRoot(o.directory)
+	if isRemoved(err) {
+		return fmt.Errorf("object %d: %w", o.id, ErrNotFound)
+	}
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	names, err := listDirectory(o.directory)
+	for _, name := range names {
+		if file, openErr := root.Open(name); openErr == nil { // else the read reports it
+			err = errors.Join(err, evictFromCache(file), file.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,197 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+// recordPieceSize is the unit in which a record is requested, so that large
+// manifests are paced like chunks.
+const recordPieceSize = 32 << 10
+
+// sender answers a receiver's requests for one version.
+type sender struct {
+	transfer
+	object *object
+	offer  *pb.Offer
+	pieces map[Digest][]byte
+	// A hop that forwards while it receives reads awaitedChunks from writer.
+	writer        *writer
+	awaitedChunks map[Digest]bool
+}
+
+// localError is a sender's failure to read its own copy, which no other peer
+// would avoid.
+type localError struct{ error }
+
+func (e localError) Unwrap() error { return e.error }
+
+func (t transfer) newSender(o *object, r *record) *sender {
+	s := &sender{transfer: t, object: o, pieces: map[Digest][]byte{}, offer: &pb.Offer{RecordSize: int64(len(r.encoded))}}
+	for piece := range slices.Chunk(r.encoded, recordPieceSize) {
+		digest := computeDigest(piece)
+		s.pieces[digest] = piece
+		s.offer.PieceDigests = append(s.offer.PieceDigests, digest[:]...)
+	}
+	return s
+}
+
+// pushChain pushes to the first peer of chain that verifies the version, which
+// then serves the rest. After an error, the remaining receipts hold that error.
+func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error) {
+	receipts := make([]Receipt, len(chain))
+	var fatalErr error
+	for index, peer := range chain {
+		receipts[index] = Receipt{Peer: peer.Name, Err: fatalErr}
+		if fatalErr != nil {
+			continue
+		}
+		reported, err := s.push(ctx, peer, chain[index+1:])
+		if err == nil {
+			for offset, receipt := range reported {
+				receipts[index+offset] = Receipt{
+					Peer: chain[index+offset].Name, Incarnation: receipt.Incarnation,
+					BytesReceived: receipt.BytesReceived, Err: decodeFailure(peer.Name, receipt.Failure),
+				}
+			}
+			break
+		}
+		receipts[index].Err = err
+		if errors.As(err, &localError{}) || ctx.Err() != nil {
+			fatalErr = err
+		}
+	}
+	return receipts, fatalErr
+}
+
+// push returns the receipts of peer and of each later hop.
+func (s *sender) push(ctx context.Context, peer Peer, laterHops []Peer) ([]*pb.Receipt, error) {
+	hello := s.newHello(pb.Operation_OPERATION_PUSH)
+	for _, hop := range laterHops {
+		hello.Chain = append(hello.Chain, &pb.Peer{Name: hop.Name, Address: hop.Address})
+	}
+	main, err := s.dialStream(ctx, peer, hello)
+	if err != nil {
+		return nil, err
+	}
+	var extraStreams sync.WaitGroup
+	defer extraStreams.Wait()
+	defer main.close()
+	if err := main.writeMessage(frameOffer, s.offer); err != nil {
+		return nil, err
+	}
+	receipts, err := s.serveRequests(main, func(token string) {
+		extraStreams.Go(func() { s.serveExtraStream(main, peer, token) })
+	})
+	if err == nil && len(receipts) != 1+len(laterHops) {
+		return nil, main.newProtocolError("%d receipts, expected %d", len(receipts), 1+len(laterHops))
+	}
+	return receipts, err
+}
+
+// serveExtraStream serves one parallel stream of a push. The receiver reports on
+// the main stream any failure that matters, except this side's own.
+func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
+	hello := s.newHello(pb.Operation_OPERATION_JOIN)
+	hello.JoinToken = token
+	extra, err := s.dialStream(main.ctx, peer, hello)
+	if err != nil {
+		return
+	}
+	if _, err := s.serveRequests(extra, nil); errors.As(err, &localError{}) {
+		main.cancel(err)
+	}
+}
+
+// serveRequests answers requests until the receiver sends its outcome, and closes
+// the stream. It keeps reading while it waits for the limiter, so that it notices
+// a failed receiver at once. addStream may be nil.
+func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.Receipt, error) {
+	requests := make(chan []byte, requestWindow)
+	var answering sync.WaitGroup
+	var localErr error
+	answering.Go(func() {
+		if err := s.answerRequests(c, requests); errors.As(err, &localError{}) && c.ctx.Err() == nil {
+			localErr = err
+			// If this write fails, so does the pending read.
+			_ = c.writeMessage(frameOutcome, &pb.Outcome{Failure: encodeFailure(err)})
+		}
+	})
+	receipts, err := readRequests(c, requests, addStream)
+	c.close()
+	answering.Wait()
+	if localErr != nil {
+		return nil, localErr
+	}
+	return receipts, err
+}
+
+func readRequests(c *stream, requests chan<- []byte, addStream func(token string)) ([]*pb.Receipt, error) {
+	for addedCount := 0; ; {
+		kind, payload, err := c.readFrame(c.ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case kind == frameOutcome:
+			return c.decodeOutcome(payload)
+		case kind == frameRequest && len(payload)%digestSize == 0 && len(requests) < cap(requests):
+			requests <- slices.Clone(payload)
+		case kind == frameAddStream && addStream != nil && addedCount < extraStreamCount:
+			addedCount++
+			addStream(string(payload))
+		default:
+			return nil, c.newProtocolError("an unexpected frame of type %d and %d bytes", kind, len(payload))
+		}
+	}
+}
+
+func (s *sender) answerRequests(c *stream, requests <-chan []byte) error {
+	frame := make([]byte, frameHeaderSize)
+	for {
+		var digests []byte
+		select {
+		case digests = <-requests:
+		case <-c.ctx.Done():
+			return nil
+		}
+		frame = frame[:frameHeaderSize]
+		for digest := range slices.Chunk(digests, digestSize) {
+			var err error
+			if frame, err = s.appendChunk(c.ctx, frame, Digest(digest)); err != nil {
+				return localError{err}
+			}
+			if len(frame) > frameHeaderSize+maxFrameBytes {
+				return localError{fmt.Errorf("request exceeds %d bytes: %w", maxFrameBytes, ErrTooLarge)}
+			}
+		}
+		if err := s.config.SendLimiter.waitWithRank(c.ctx, s.rank, countWireBytes(len(frame))); err != nil {
+			return err
+		}
+		if err := c.writePreparedFrame(frameData, frame); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *sender) appendChunk(ctx context.Context, destination []byte, digest Digest) ([]byte, error) {
+	if piece, exists := s.pieces[digest]; exists {
+		return append(destination, piece...), nil
+	}
+	if !s.awaitedChunks[digest] {
+		return s.object.appendChunk(destination, digest)
+	}
+	stored, err := s.writer.waitForChunk(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
+	return s.object.appendChunkAt(destination, digest, stored)
+}
+
+// countWireBytes adds to payloadBytes an allowance for TLS records and requests,
+// so that a limiter's rate bounds the bytes on the wire.
+func countWireBytes(payloadBytes int) int { return payloadBytes + payloadBytes/256 + 64 }

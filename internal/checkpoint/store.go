@@ -1,0 +1,147 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+const versionSuffix = ".version"
+
+// Store is one cell's chunk store. It is safe for concurrent use, and must be
+// the only user of its directory. While idle it holds no file, no goroutine and
+// no index.
+type Store struct {
+	directory string
+	// isDirectorySynced is set once directory's own entry is durable.
+	isDirectorySynced atomic.Bool
+
+	mutex   sync.Mutex
+	objects map[ObjectID]*object // the open ones
+	health  map[ObjectID]*health // only of large or corrupt objects
+}
+
+// NewStore returns the store in directory, which is created on the first write.
+func NewStore(directory string) *Store {
+	return &Store{directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}}
+}
+
+func (s *Store) getObjectDirectory(id ObjectID) string {
+	return filepath.Join(s.directory, strconv.FormatUint(uint64(id), 10))
+}
+
+func (s *Store) getVersionPath(id ObjectID, version Version) string {
+	return filepath.Join(s.getObjectDirectory(id), version.String()+versionSuffix)
+}
+
+// ListObjects returns the stored objects in ascending order, including those
+// that hold only a partial transfer.
+func (s *Store) ListObjects() ([]ObjectID, error) {
+	names, err := listDirectory(s.directory)
+	var ids []ObjectID
+	for _, name := range names {
+		if id, err := strconv.ParseUint(name, 10, 64); err == nil {
+			ids = append(ids, ObjectID(id))
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+// listVersions returns the versions that have a file, oldest first.
+func (s *Store) listVersions(id ObjectID) ([]Version, error) {
+	names, err := listDirectory(s.getObjectDirectory(id))
+	var versions []Version
+	for _, name := range names {
+		stem, isVersion := strings.CutSuffix(name, versionSuffix)
+		epochText, sequenceText, _ := strings.Cut(stem, "-")
+		epoch, epochErr := strconv.ParseUint(epochText, 10, 64)
+		sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 64)
+		if isVersion && epochErr == nil && sequenceErr == nil {
+			versions = append(versions, Version{epoch, sequence})
+		}
+	}
+	slices.SortFunc(versions, Version.Compare)
+	return versions, err
+}
+
+// ListSnapshots returns the verified versions of an object, oldest first. It
+// omits a version whose header is corrupt, which [Store.Scrub] reports.
+func (s *Store) ListSnapshots(id ObjectID) ([]Snapshot, error) {
+	versions, err := s.listVersions(id)
+	if err != nil {
+		return nil, err
+	}
+	var snapshots []Snapshot
+	for _, version := range versions {
+		snapshot, err := s.GetSnapshot(id, version)
+		if err == nil {
+			snapshots = append(snapshots, snapshot)
+		} else if !isLost(err) {
+			return nil, err
+		}
+	}
+	return snapshots, nil
+}
+
+// GetSnapshot describes one verified version, or returns [ErrNotFound].
+func (s *Store) GetSnapshot(id ObjectID, version Version) (Snapshot, error) {
+	file, err := os.Open(s.getVersionPath(id, version))
+	if err != nil {
+		return Snapshot{}, wrapVersionError(id, version, err)
+	}
+	defer file.Close()
+	header, err := readRecordHeader(file, id, version)
+	if err != nil {
+		return Snapshot{}, wrapVersionError(id, version, err)
+	}
+	return newSnapshot(header), nil
+}
+
+func (s *Store) readRecord(id ObjectID, version Version) (*record, error) {
+	encoded, err := os.ReadFile(s.getVersionPath(id, version))
+	if err != nil {
+		return nil, wrapVersionError(id, version, classifyReadError(err))
+	}
+	decoded, err := decodeRecord(encoded, id, version)
+	if err != nil {
+		return nil, wrapVersionError(id, version, err)
+	}
+	return decoded, nil
+}
+
+// readRecords returns the object's records that are intact, oldest first.
+func (s *Store) readRecords(id ObjectID) ([]*record, error) {
+	versions, err := s.listVersions(id)
+	if err != nil {
+		return nil, err
+	}
+	var records []*record
+	for _, version := range versions {
+		stored, err := s.readRecord(id, version)
+		if err == nil {
+			records = append(records, stored)
+		} else if !isLost(err) {
+			return nil, err
+		}
+	}
+	return records, nil
+}
+
+// isLost reports whether err means that the data is gone, as opposed to a
+// failure of this attempt to read it.
+func isLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
+
+func wrapVersionError(id ObjectID, version Version, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		err = ErrNotFound
+	}
+	return fmt.Errorf("object %d version %s: %w", id, version, err)
+}

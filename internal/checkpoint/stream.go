@@ -1,0 +1,234 @@
+package checkpoint
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+// frameType starts each frame: type (1 byte) | payload size (uint32) | payload.
+type frameType byte
+
+const (
+	frameHello     frameType = iota + 1 // dialer: a Hello
+	frameOffer                          // sender: an Offer
+	frameRequest                        // receiver: concatenated digests
+	frameData                           // sender: the chunks of the oldest unanswered request
+	frameAddStream                      // receiver of a push: a join token
+	frameOutcome                        // either side: an Outcome
+	frameHeartbeat                      // either side: empty
+)
+
+const (
+	protocolVersion = 1
+	frameHeaderSize = 5
+	maxFrameBytes   = maxChunkSize
+	// heartbeatsPerTimeout heartbeats are sent within one stall timeout.
+	heartbeatsPerTimeout = 10
+)
+
+// stream is one framed connection. Both sides send heartbeats, so a peer that
+// waits for a limiter or a disk is distinguishable from one that has stalled.
+// One goroutine may read while several write.
+type stream struct {
+	conn         net.Conn
+	peerName     string
+	stallTimeout time.Duration
+	// ctx ends, and conn closes, on close or when the parent context ends.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	writeMutex sync.Mutex
+	payload    buffer
+}
+
+func newStream(ctx context.Context, conn net.Conn, peerName string, stallTimeout time.Duration) *stream {
+	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout}
+	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	context.AfterFunc(s.ctx, func() { conn.Close() })
+	go s.sendHeartbeats()
+	return s
+}
+
+func (s *stream) close() { s.cancel(net.ErrClosed) }
+
+func (s *stream) sendHeartbeats() {
+	ticker := time.NewTicker(s.stallTimeout / heartbeatsPerTimeout)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if err := s.writeFrame(frameHeartbeat, nil); err != nil {
+				s.cancel(err)
+			}
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+// wrapNetworkError returns the reason why the stream ended, if it has, and
+// otherwise blames the peer for err.
+func (s *stream) wrapNetworkError(err error) error {
+	if err == nil {
+		return nil
+	}
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	return fmt.Errorf("%s: %w: %w", s.peerName, ErrUnreachable, err)
+}
+
+func (s *stream) newProtocolError(format string, arguments ...any) error {
+	return fmt.Errorf("%s sent %s: %w", s.peerName, fmt.Sprintf(format, arguments...), ErrCorrupt)
+}
+
+// Read reads from the connection, and fails if nothing arrives within the stall
+// timeout.
+func (s *stream) Read(data []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.stallTimeout)); err != nil {
+		return 0, err
+	}
+	return s.conn.Read(data)
+}
+
+// readFrame returns the next frame that is not a heartbeat. The payload is valid
+// until the next read. It notices the end of ctx at the next heartbeat.
+func (s *stream) readFrame(ctx context.Context) (frameType, []byte, error) {
+	for ctx.Err() == nil {
+		var header [frameHeaderSize]byte
+		if _, err := io.ReadFull(s, header[:]); err != nil {
+			return 0, nil, s.wrapNetworkError(err)
+		}
+		size := binary.LittleEndian.Uint32(header[1:])
+		if size > maxFrameBytes {
+			return 0, nil, s.newProtocolError("a frame of %d bytes, limit %d", size, maxFrameBytes)
+		}
+		payload := s.payload.resize(int(size))
+		if _, err := io.ReadFull(s, payload); err != nil {
+			return 0, nil, s.wrapNetworkError(err)
+		}
+		if kind := frameType(header[0]); kind != frameHeartbeat {
+			return kind, payload, nil
+		}
+	}
+	return 0, nil, context.Cause(ctx)
+}
+
+// expectFrame reads a frame of the expected type, or the peer's failure.
+func (s *stream) expectFrame(ctx context.Context, expected frameType) ([]byte, error) {
+	kind, payload, err := s.readFrame(ctx)
+	if err != nil || kind == expected {
+		return payload, err
+	}
+	if kind == frameOutcome {
+		if _, err := s.decodeOutcome(payload); err != nil {
+			return nil, err
+		}
+	}
+	return nil, s.newProtocolError("frame type %d, expected %d", kind, expected)
+}
+
+func (s *stream) readMessage(expected frameType, message proto.Message) error {
+	payload, err := s.expectFrame(s.ctx, expected)
+	if err == nil && proto.Unmarshal(payload, message) != nil {
+		return s.newProtocolError("a malformed frame of type %d", expected)
+	}
+	return err
+}
+
+// decodeOutcome returns the peer's receipts, or its failure as an error.
+func (s *stream) decodeOutcome(payload []byte) ([]*pb.Receipt, error) {
+	outcome := &pb.Outcome{}
+	if proto.Unmarshal(payload, outcome) != nil {
+		return nil, s.newProtocolError("a malformed outcome")
+	}
+	return outcome.Receipts, decodeFailure(s.peerName, outcome.Failure)
+}
+
+// writePreparedFrame writes a frame whose payload follows frameHeaderSize unused
+// bytes. It has no deadline: the reader closes the stream if the peer stalls.
+func (s *stream) writePreparedFrame(kind frameType, frame []byte) error {
+	frame[0] = byte(kind)
+	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderSize))
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_, err := s.conn.Write(frame)
+	return s.wrapNetworkError(err)
+}
+
+func (s *stream) writeFrame(kind frameType, payload []byte) error {
+	return s.writePreparedFrame(kind, append(make([]byte, frameHeaderSize, frameHeaderSize+len(payload)), payload...))
+}
+
+func (s *stream) writeMessage(kind frameType, message proto.Message) error {
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		return err
+	}
+	return s.writeFrame(kind, payload)
+}
+
+// finish sends the outcome and waits for the peer to close, because closing a
+// socket that has unread data resets the connection and may discard the outcome.
+func (s *stream) finish(receipts []*pb.Receipt, failure error) {
+	defer s.close()
+	if errors.Is(failure, ErrUnreachable) {
+		return
+	}
+	timer := time.AfterFunc(s.stallTimeout, s.close)
+	defer timer.Stop()
+	if s.writeMessage(frameOutcome, &pb.Outcome{Receipts: receipts, Failure: encodeFailure(failure)}) == nil {
+		_, _ = io.Copy(io.Discard, s) // any error also means that the peer is done
+	}
+}
+
+func listFailureSentinels() map[pb.FailureCode]error {
+	return map[pb.FailureCode]error{
+		pb.FailureCode_FAILURE_CODE_NOT_FOUND:    ErrNotFound,
+		pb.FailureCode_FAILURE_CODE_CORRUPT:      ErrCorrupt,
+		pb.FailureCode_FAILURE_CODE_DISK_FULL:    ErrDiskFull,
+		pb.FailureCode_FAILURE_CODE_TOO_LARGE:    ErrTooLarge,
+		pb.FailureCode_FAILURE_CODE_CONFLICT:     ErrConflict,
+		pb.FailureCode_FAILURE_CODE_UNAUTHORIZED: ErrUnauthorized,
+		pb.FailureCode_FAILURE_CODE_UNREACHABLE:  ErrUnreachable,
+	}
+}
+
+func encodeFailure(err error) *pb.Failure {
+	if err == nil {
+		return nil
+	}
+	failure := &pb.Failure{Message: []byte(err.Error())}
+	for code, sentinel := range listFailureSentinels() {
+		if errors.Is(err, sentinel) {
+			failure.Code = max(failure.Code, code)
+		}
+	}
+	return failure
+}
+
+func decodeFailure(peerName string, failure *pb.Failure) error {
+	if failure == nil {
+		return nil
+	}
+	return &remoteError{fmt.Sprintf("%s: %s", peerName, failure.Message), listFailureSentinels()[failure.Code]}
+}
+
+// remoteError is an error that a peer has reported.
+type remoteError struct {
+	message  string
+	sentinel error
+}
+
+func (e *remoteError) Error() string { return e.message }
+func (e *remoteError) Unwrap() error { return e.sentinel }

@@ -1,0 +1,229 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+const defaultStallTimeout = 10 * time.Second
+
+// Peer is another cell's transport.
+type Peer struct {
+	// Name is the identity that the peer proves when it is dialed.
+	Name string
+	// Address is opaque to the transport, and is passed to Dial.
+	Address string
+}
+
+// Access is a peer's attempt to read or write a version.
+type Access struct {
+	// Peer is the authenticated dialer. In a chain it is the previous hop.
+	Peer    string
+	Object  ObjectID
+	Version Version
+	Write   bool
+}
+
+// Receipt is the result of replicating a version to one peer.
+type Receipt struct {
+	Peer string
+	// Incarnation is the peer's [TransportConfig.Incarnation].
+	Incarnation uint64
+	// BytesReceived counts the manifests and the chunks that the peer lacked.
+	BytesReceived int64
+	// Err is nil if the peer holds a verified copy.
+	Err error
+}
+
+// TransportConfig connects a [Transport] to its cell.
+type TransportConfig struct {
+	Store *Store
+	// Incarnation is reported in this cell's receipts.
+	Incarnation uint64
+	// Dial returns a connection whose other end is authenticated as peer.Name.
+	// Its context bounds only the dial.
+	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
+	// Authorize is called for each accepted transfer, and may block.
+	Authorize func(ctx context.Context, access Access) error
+	// OnReceived, if set, is called once a pushed version is verified here.
+	OnReceived func(Snapshot)
+	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
+	SendLimiter    *Limiter
+	ReceiveLimiter *Limiter
+	// StallTimeout is how long a peer may be silent. The default is 10 s.
+	StallTimeout time.Duration
+}
+
+// Transport sends and receives the versions of one store. It is safe for
+// concurrent use, and holds no resource between calls.
+type Transport struct {
+	config     TransportConfig
+	lastTicket atomic.Uint64
+	// pendingJoins maps a joinKey to the channel that awaits the stream.
+	pendingJoins sync.Map
+}
+
+// NewTransport returns a Transport.
+func NewTransport(config TransportConfig) *Transport {
+	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	return &Transport{config: config}
+}
+
+// transfer is what the streams of one transfer share on one cell.
+type transfer struct {
+	*Transport
+	id      ObjectID
+	version Version
+	rank    rank
+}
+
+func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority) transfer {
+	return transfer{t, id, version, rank{priority, t.lastTicket.Add(1)}}
+}
+
+func (t transfer) newHello(operation pb.Operation) *pb.Hello {
+	return &pb.Hello{
+		ProtocolVersion: protocolVersion, Operation: operation, Object: uint64(t.id),
+		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority),
+	}
+}
+
+// dialStream opens a stream that lives until ctx ends, and sends hello.
+func (t *Transport) dialStream(ctx context.Context, peer Peer, hello *pb.Hello) (*stream, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, t.config.StallTimeout)
+	defer cancel()
+	conn, err := t.config.Dial(dialCtx, peer)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("dial %s: %w: %w", peer.Name, ErrUnreachable, err))
+	}
+	s := newStream(ctx, conn, peer.Name, t.config.StallTimeout)
+	if err := s.writeMessage(frameHello, hello); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Replicate copies a version along chain: this cell sends the missing chunks to
+// the first peer, which forwards to the second while it receives, and so on. A
+// peer that fails is skipped. Replicate returns one receipt per peer, in order.
+// It returns an error only if ctx ends or the local copy cannot be read.
+func (t *Transport) Replicate(ctx context.Context, id ObjectID, version Version, chain []Peer, priority Priority) ([]Receipt, error) {
+	o, stored, err := t.config.Store.openVersion(id, version)
+	if err != nil {
+		return nil, err
+	}
+	defer o.close()
+	return t.newTransfer(id, version, priority).newSender(o, stored).pushChain(ctx, chain)
+}
+
+// Fetch copies a version from holder, or repairs the local copy from it.
+func (t *Transport) Fetch(ctx context.Context, holder Peer, id ObjectID, version Version, priority Priority) (Snapshot, error) {
+	r := &receiver{transfer: t.newTransfer(id, version, priority)}
+	hello := r.newHello(pb.Operation_OPERATION_FETCH)
+	s, err := t.dialStream(ctx, holder, hello)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	r.openStream = func(ctx context.Context) (*stream, error) {
+		extra, err := t.dialStream(ctx, holder, hello)
+		if err != nil {
+			return nil, err
+		}
+		if err := extra.readMessage(frameOffer, &pb.Offer{}); err != nil {
+			extra.close()
+			return nil, err
+		}
+		return extra, nil
+	}
+	snapshot, _, err := r.receiveVersion(s, nil)
+	s.finish(nil, err)
+	return snapshot, err
+}
+
+// Accept serves one connection that peerName has dialed, and closes it. The
+// caller must have authenticated peerName.
+func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) error {
+	s := newStream(ctx, conn, peerName, t.config.StallTimeout)
+	defer s.close()
+	hello := &pb.Hello{}
+	if err := s.readMessage(frameHello, hello); err != nil {
+		return err
+	}
+	accepted := t.newTransfer(ObjectID(hello.Object), Version{hello.Epoch, hello.Sequence}, Priority(hello.Priority))
+	switch {
+	case hello.ProtocolVersion != protocolVersion:
+		return s.refuse(fmt.Errorf("protocol_version=%d, expected %d", hello.ProtocolVersion, protocolVersion))
+	case hello.Operation == pb.Operation_OPERATION_PUSH:
+		return accepted.acceptPush(s, hello.Chain)
+	case hello.Operation == pb.Operation_OPERATION_FETCH:
+		return accepted.acceptFetch(s)
+	case hello.Operation == pb.Operation_OPERATION_JOIN:
+		t.acceptJoin(s, hello.JoinToken)
+		return nil
+	}
+	return s.refuse(fmt.Errorf("unknown operation %d", hello.Operation))
+}
+
+// refuse reports err to the peer, and returns it.
+func (s *stream) refuse(err error) error {
+	s.finish(nil, err)
+	return err
+}
+
+func (t transfer) authorize(s *stream, isWrite bool) error {
+	err := t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
+	if err != nil && !errors.Is(err, ErrUnauthorized) {
+		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
+	return err
+}
+
+func (t transfer) acceptFetch(s *stream) error {
+	if err := t.authorize(s, false); err != nil {
+		return s.refuse(err)
+	}
+	o, stored, err := t.config.Store.openVersion(t.id, t.version)
+	if err != nil {
+		return s.refuse(err)
+	}
+	defer o.close()
+	sender := t.newSender(o, stored)
+	if err := s.writeMessage(frameOffer, sender.offer); err != nil {
+		return err
+	}
+	_, err = sender.serveRequests(s, nil)
+	return err
+}
+
+func (t transfer) acceptPush(s *stream, hops []*pb.Peer) error {
+	if err := t.authorize(s, true); err != nil {
+		return s.refuse(err)
+	}
+	chain := make([]Peer, len(hops))
+	for index, hop := range hops {
+		chain[index] = Peer{hop.Name, hop.Address}
+	}
+	r := &receiver{transfer: t, onVerified: t.config.OnReceived}
+	r.openStream = func(ctx context.Context) (*stream, error) { return t.requestJoin(ctx, s) }
+	_, forwarded, err := r.receiveVersion(s, chain)
+	if err != nil {
+		return s.refuse(err)
+	}
+	receipts := []*pb.Receipt{{Incarnation: t.config.Incarnation, BytesReceived: r.bytesReceived.Load()}}
+	for _, receipt := range forwarded {
+		receipts = append(receipts, &pb.Receipt{
+			Incarnation: receipt.Incarnation, BytesReceived: receipt.BytesReceived, Failure: encodeFailure(receipt.Err),
+		})
+	}
+	s.finish(receipts, nil)
+	return nil
+}
