@@ -1,0 +1,83 @@
+// Package driver defines how an agent runs the instances of a job. Its
+// subpackages implement the job types.
+package driver
+
+import (
+	"context"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The subdirectories of Job.ResultDirectory.
+const (
+	// OutputDirectoryName holds each output as a file with the output's name.
+	OutputDirectoryName = "outputs"
+	// LogDirectoryName holds the job's bounded stdout and stderr.
+	LogDirectoryName = "logs"
+)
+
+// Driver starts the instances of one job type. It is safe for concurrent use.
+type Driver interface {
+	// Start creates an instance with a power share of zero. ctx bounds only the
+	// call. An error fails the job's attempt, with the error's text as the reason.
+	Start(ctx context.Context, job Job) (Instance, error)
+}
+
+// Job describes one instance. The agent creates its directories before Start,
+// and removes them after Instance.Stop.
+type Job struct {
+	// Task is the record that created the instance, with its Spec and Epoch.
+	// Task.Checkpoint, which is nil on a first start, is what the state and
+	// result directories were restored from.
+	Task *ledgerpb.Task
+	// StateDirectory is the job's working directory. Checkpoints contain it.
+	StateDirectory string
+	// ResultDirectory holds the committed and staged outputs, and the logs.
+	// Checkpoints contain it. Only the driver writes to it.
+	ResultDirectory string
+	// InputDirectory holds the staged inputs. Checkpoints omit it.
+	InputDirectory string
+	// ScratchDirectory is for the driver's own files. Checkpoints omit it.
+	ScratchDirectory string
+	Host             Host
+}
+
+// Host is the agent's side of one instance. It is safe for concurrent use.
+type Host interface {
+	// RequestCheckpoint blocks until a checkpoint that was captured after the
+	// call began is acknowledged, and with it every output staged before the
+	// call. It returns an error if the instance is stopped first.
+	RequestCheckpoint(ctx context.Context) error
+	// NotifyExit reports that the job has ended by itself. The driver calls it
+	// at most once, after the last process is gone and the final outputs are
+	// staged. It does not block.
+	NotifyExit(exit Exit)
+}
+
+// Exit is how a job ended.
+type Exit struct {
+	// Code is the exit status; 0 is success.
+	Code int32
+	// Failure is nonempty if the driver ended the job, for example over a limit.
+	Failure string
+}
+
+// Instance is one execution of a job. It runs while its power share is positive
+// and it is not paused. SetPowerShare and Stop may be called concurrently with
+// any method. Every method remains valid after the job has exited or stopped.
+type Instance interface {
+	// SetPowerShare sets the granted fraction of Spec.Power, from 0 to 1. It
+	// takes effect at once, and does not block.
+	SetPowerShare(share float64)
+	// Pause returns once nothing changes the state and result directories, which
+	// holds until Resume. workDone is the job's total work in microjoules. Pause
+	// returns the outputs staged since the previous Pause, in order. The agent
+	// also calls it after the job's exit, for the final outputs. Pausing a
+	// paused instance is allowed, and one Resume ends the pause.
+	Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output, error)
+	// Resume ends a pause.
+	Resume()
+	// Stop ends the instance, and returns once all of its processes are gone.
+	Stop()
+}
