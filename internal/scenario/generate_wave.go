@@ -1,0 +1,215 @@
+package scenario
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"strconv"
+)
+
+// WaveOptions configures GenerateWave.
+type WaveOptions struct {
+	// Fleet without orbits gets a staggered eclipse as limit events. With
+	// orbits, the limit events are only the surprises.
+	Fleet             Fleet
+	Seed              uint64
+	DurationSeconds   float64
+	RequestsPerSecond float64
+	// OfferedLoad is the requested watt-seconds divided by the customers' power budget over the whole run.
+	OfferedLoad float64
+	TenantCount int
+	// MinPowerWatts is the lower end of the Pareto distribution of power.
+	MinPowerWatts float64
+	// StatefulFraction of the tasks have state, of StateBytes on average.
+	StatefulFraction float64
+	StateBytes       int64
+	// KillLeaderAtSeconds is when the leader crashes. Zero means never.
+	KillLeaderAtSeconds float64
+}
+
+// NewWaveOptions returns the eclipse wave of the goodput and latency targets.
+func NewWaveOptions() WaveOptions {
+	fleet := NewFleet(40, 16)
+	fleet.BackplaneBitsPerSecond = 100e6
+	return WaveOptions{
+		Fleet: fleet, Seed: 1, DurationSeconds: 150, RequestsPerSecond: 400, OfferedLoad: 1.2,
+		TenantCount: 3000, MinPowerWatts: 30, StatefulFraction: 0.1, StateBytes: 64 << 10,
+	}
+}
+
+// NewDayOptions returns a day of 200,000 tasks at true durations and sizes, for evaluation in virtual time.
+func NewDayOptions() WaveOptions {
+	fleet := NewFleet(40, 16)
+	fleet.Orbits = &Orbits{TimeScale: 1}
+	return WaveOptions{
+		Fleet: fleet, Seed: 1, DurationSeconds: 86400, RequestsPerSecond: 200_000 / (86400 * arrivalShare), OfferedLoad: 1.2,
+		TenantCount: 3000, MinPowerWatts: 12, StatefulFraction: 1, StateBytes: 21e9,
+	}
+}
+
+// arrivalShare is the part of a wave during which requests arrive.
+const arrivalShare = 0.9
+
+// GenerateWave returns a mixed workload under moving limits. docs/scenarios.md lists its distributions.
+func GenerateWave(options WaveOptions) (Scenario, error) {
+	if err := options.validate(); err != nil {
+		return Scenario{}, err
+	}
+	outline := Outline{Fleet: options.Fleet, Limits: options.generateLimits(), EndTime: ToDuration(options.DurationSeconds)}
+	model, err := outline.NewLimitModel()
+	if err != nil {
+		return Scenario{}, err
+	}
+	budget := integrateFleetBudget(model, outline.EndTime)
+	workload := &waveWorkload{
+		WaveOptions:   options,
+		tenants:       newZipf(options.TenantCount, 1.1),
+		platformRanks: newZipf(options.Fleet.Platforms, 0.8),
+		rankPlatforms: newRandom(options.Seed, streamPopularity).Perm(options.Fleet.Platforms),
+	}
+	if err := workload.calibrate(options.OfferedLoad * budget); err != nil {
+		return Scenario{}, err
+	}
+	return newScenario(options.Fleet, options.DurationSeconds, func(merger *eventMerger) {
+		merger.scheduleLimits(outline.Limits)
+		merger.scheduleLeaderKill(options.KillLeaderAtSeconds)
+		workload.emitTasks(merger)
+	}), nil
+}
+
+func (o *WaveOptions) validate() error {
+	return cmp.Or(o.Fleet.Validate(), errors.Join(
+		checkRange("duration in seconds", o.DurationSeconds, 20, 30*86400),
+		checkRange("number of requests", o.countTasks(), 1, maxGeneratedTasks),
+		checkPositive("offered load", o.OfferedLoad, 100),
+		checkRange("tenant count", float64(o.TenantCount), 1, 1e7),
+		checkRange("minimum power in watts", o.MinPowerWatts, 0.1, o.Fleet.CellPowerWatts-o.Fleet.SafetyPowerWatts),
+		checkRange("stateful fraction", o.StatefulFraction, 0, 1),
+		checkRange("state bytes", float64(o.StateBytes), 0, 1e14),
+		checkRange("time of the leader kill in seconds", o.KillLeaderAtSeconds, 0, o.DurationSeconds),
+	))
+}
+
+func (o *WaveOptions) countTasks() float64 {
+	return math.Round(o.RequestsPerSecond * o.DurationSeconds * arrivalShare)
+}
+
+// generateLimits gives each platform one power cut and its restoration. Every
+// second cut is forecast, and a fifth of those forecasts is wrong. A quarter of
+// the platforms also lose heat capacity without notice.
+func (o *WaveOptions) generateLimits() []*Limit {
+	random := newRandom(o.Seed, streamLimits)
+	duration, ramp := o.DurationSeconds, roundToMillis(min(90, o.DurationSeconds/5))
+	var limits []*Limit
+	for position, platformIndex := range random.Perm(o.Fleet.Platforms) {
+		targets := []string{FormatPlatformName(platformIndex)}
+		start := duration * (0.05 + 0.7*(float64(position)+random.Float64())/float64(o.Fleet.Platforms))
+		length, factor := 0.35*duration, EclipsePowerFactor
+		if o.Fleet.Orbits != nil {
+			length, factor = 0.03*duration, 0.8
+		}
+		cut := &Limit{Header: atTime(start), Targets: targets, PowerFactor: new(factor), RampSeconds: ramp}
+		restore := &Limit{Header: atTime(start + length), Targets: targets, PowerFactor: new(1.0), RampSeconds: ramp}
+		if position%2 == 0 {
+			cut.NoticeSeconds = roundToMillis(0.4 * duration)
+			restore.NoticeSeconds = roundToMillis(cut.NoticeSeconds + length)
+			if random.Float64() < 0.2 {
+				cut.ForecastPowerFactor = new(roundToMillis(factor + []float64{-0.15, 0.15}[random.IntN(2)]))
+			}
+		}
+		limits = append(limits, cut, restore)
+		if random.Float64() < 0.25 {
+			start := duration * drawUniform(random, 0.1, 0.8)
+			limits = append(limits,
+				&Limit{Header: atTime(start), Targets: targets, HeatFactor: new(0.8), RampSeconds: roundToMillis(ramp / 3)},
+				&Limit{Header: atTime(start + length/2), Targets: targets, HeatFactor: new(1.0), RampSeconds: roundToMillis(ramp / 3)})
+		}
+	}
+	return limits
+}
+
+type waveWorkload struct {
+	WaveOptions
+	tenants, platformRanks zipf
+	rankPlatforms          []int
+	// medianSeconds is the median duration that yields the offered load.
+	medianSeconds float64
+}
+
+// calibrate finds the median duration at which the tasks request wattSeconds in total.
+func (w *waveWorkload) calibrate(wattSeconds float64) error {
+	sampleCount := int(min(w.countTasks(), 200_000))
+	w.medianSeconds = w.DurationSeconds / 10
+	for range 40 {
+		random, sum := newRandom(w.Seed, streamTasks), 0.0
+		for index := range sampleCount {
+			sum += w.drawTask(random, index, sampleCount).GetWattSeconds()
+		}
+		correction := wattSeconds / (sum * w.countTasks() / float64(sampleCount))
+		if math.Abs(correction-1) < 0.002 {
+			return nil
+		}
+		w.medianSeconds = min(w.medianSeconds*correction, 100*w.DurationSeconds)
+	}
+	return errors.New("no task duration yields the offered load: change the request rate, the minimum power or the size of the fleet")
+}
+
+func (w *waveWorkload) emitTasks(merger *eventMerger) {
+	random, followUps := newRandom(w.Seed, streamTasks), newRandom(^w.Seed, streamTasks)
+	taskCount := int(w.countTasks())
+	for index := range taskCount {
+		task := w.drawTask(random, index, taskCount)
+		merger.scheduleApproval(&w.Fleet, task)
+		switch value := followUps.Float64(); {
+		case value < 0.01:
+			retry := *task
+			retry.Header = atTime(task.At + drawUniform(followUps, 0.01, 1))
+			merger.schedule(&retry)
+		case value < 0.015:
+			merger.schedule(&Cancel{Header: atTime(task.At + task.DurationSeconds*drawUniform(followUps, 0.1, 0.5)), TaskKey: task.TaskKey})
+		}
+		if !merger.emit(task) {
+			return
+		}
+	}
+}
+
+// drawTask draws the task that arrives in the index-th of count equal intervals.
+// Its deadline is never after the end of the run.
+func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
+	task := &Submit{
+		Header:     atTime(w.DurationSeconds * arrivalShare * (float64(index) + random.Float64()) / float64(count)),
+		TaskKey:    TaskKey{formatTenantName(w.tenants.draw(random)), "task-" + strconv.Itoa(index)},
+		PowerWatts: math.Round(10*drawPareto(random, w.MinPowerWatts, w.Fleet.CellPowerWatts-w.Fleet.SafetyPowerWatts, 1.1)) / 10,
+		Priority:   drawPriority(random),
+	}
+	heatRatio := drawUniform(random, 0.7, 1)
+	if random.Float64() < 0.1 {
+		heatRatio = drawUniform(random, 1, 1.4)
+	}
+	// The largest jobs leave room for the heat of a transfer.
+	maxHeatWatts := max(0, w.Fleet.CellHeatWatts-w.Fleet.SafetyHeatWatts-w.Fleet.TransferHeatWatts)
+	task.HeatWatts = new(roundToMillis(min(task.PowerWatts*heatRatio, maxHeatWatts)))
+	if random.Float64() < 0.5 {
+		task.MinPowerWatts = roundToMillis(task.PowerWatts * drawUniform(random, 0.4, 0.8))
+	}
+	if random.Float64() < 0.2 {
+		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.draw(random)])}
+	}
+	stateful, sizeFactor := random.Float64() < w.StatefulFraction, drawUniform(random, 0.1, 1.9)
+	if stateful {
+		task.StateBytes = int64(float64(w.StateBytes) * sizeFactor)
+	}
+
+	slackFactor := drawUniform(random, 2, 6)
+	if random.Float64() < 0.4 {
+		slackFactor = drawUniform(random, 1.1, 1.5)
+	}
+	margin := min(3, w.DurationSeconds/50)
+	remaining := w.DurationSeconds - task.At - 0.001
+	longest := (remaining - margin) * drawUniform(random, 0.5, 0.9)
+	task.DurationSeconds = roundToMillis(min(longest, max(1, w.medianSeconds*math.Exp(random.NormFloat64()))))
+	task.DeadlineSeconds = roundToMillis(min(remaining, task.DurationSeconds*slackFactor+margin))
+	return task
+}
