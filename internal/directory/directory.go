@@ -1,0 +1,186 @@
+// Package directory holds the cluster directory: the servers, the replicas of
+// each shard, the routing tables, and the secrets that issue certificates and tokens.
+package directory
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+const (
+	// FormatVersion is the version of the stored directory.
+	FormatVersion = 1
+	// FileName is the file of a server's credentials directory that holds its copy.
+	FileName = "directory.json"
+	// SlotCount is the size of the slot table.
+	SlotCount = 1024
+	// MaxShards is the largest number of shards.
+	MaxShards = 256
+)
+
+// Directory is one revision of the directory. It is immutable, and safe for concurrent use.
+type Directory struct {
+	*directorypb.Directory
+}
+
+// Load reads a server's copy from its credentials directory.
+func Load(credentialsDirectory string) (Directory, error) {
+	path := filepath.Join(credentialsDirectory, FileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Directory{}, err
+	}
+	loaded := Directory{&directorypb.Directory{}}
+	if err := protojson.Unmarshal(data, loaded.Directory); err != nil {
+		return Directory{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := loaded.Validate(); err != nil {
+		return Directory{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+// Save atomically replaces the copy in a server's credentials directory.
+func (d Directory) Save(credentialsDirectory string) error {
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(d.Directory)
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(filepath.Join(credentialsDirectory, FileName), data)
+}
+
+// Validate checks the references between the directory's parts.
+func (d Directory) Validate() error {
+	switch {
+	case d.FormatVersion != FormatVersion:
+		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
+	case len(d.Slots) != SlotCount:
+		return fmt.Errorf("slots has %d entries, expected %d", len(d.Slots), SlotCount)
+	case int(slices.Max(d.Slots)) >= len(d.Shards):
+		return fmt.Errorf("slots names shard %d, and there are %d shards", slices.Max(d.Slots), len(d.Shards))
+	case int(d.SigningAuthority) >= len(d.Authorities):
+		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
+	case len(d.TokenKeySeed) != ed25519.SeedSize:
+		return fmt.Errorf("token_key_seed has %d bytes, expected %d", len(d.TokenKeySeed), ed25519.SeedSize)
+	}
+	for platform, shard := range d.Platforms {
+		if int(shard) >= len(d.Shards) {
+			return fmt.Errorf("platform %s is on shard %d, and there are %d shards", platform, shard, len(d.Shards))
+		}
+	}
+	for index, shard := range d.Shards {
+		for _, name := range shard.Replicas {
+			if d.FindServer(name) == nil {
+				return fmt.Errorf("shard %d has a replica on the unknown server %s", index, name)
+			}
+		}
+	}
+	return nil
+}
+
+// FindServer returns the server with the given name, or nil.
+func (d Directory) FindServer(name string) *directorypb.Server {
+	for _, server := range d.Servers {
+		if server.Name == name {
+			return server
+		}
+	}
+	return nil
+}
+
+// ListServerAddresses returns the host:port of each server.
+func (d Directory) ListServerAddresses() []string {
+	addresses := make([]string, len(d.Servers))
+	for index, server := range d.Servers {
+		addresses[index] = server.Address
+	}
+	return addresses
+}
+
+// FindHomeShard returns the shard that deduplicates the tenant's requestID.
+func (d Directory) FindHomeShard(tenant, requestID string) uint32 {
+	if len(d.Shards) == 1 {
+		return 0
+	}
+	return d.Slots[ComputeSlot(tenant, requestID)]
+}
+
+// ComputeSlot returns the slot of a task. The function is part of the stored
+// format: a change would send a retried request to another shard.
+func ComputeSlot(tenant, requestID string) int {
+	key := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(tenant)))
+	digest := sha256.Sum256(append(append(key, tenant...), requestID...))
+	return int(binary.BigEndian.Uint32(digest[:]) % SlotCount)
+}
+
+// DeriveTokenKey returns the key that signs tokens.
+func (d Directory) DeriveTokenKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(d.TokenKeySeed) }
+
+// DeriveTokenPublicKey returns the key that verifies tokens.
+func (d Directory) DeriveTokenPublicKey() ed25519.PublicKey {
+	return d.DeriveTokenKey().Public().(ed25519.PublicKey)
+}
+
+// JoinAuthoritiesPEM returns the certificates of the trusted authorities.
+func (d Directory) JoinAuthoritiesPEM() string {
+	var joined strings.Builder
+	for _, authority := range d.Authorities {
+		joined.WriteString(authority.CertificatePem)
+	}
+	return joined.String()
+}
+
+// ParseSigningAuthority returns the authority that issues certificates.
+func (d Directory) ParseSigningAuthority() (*pki.Authority, error) {
+	authority := d.Authorities[d.SigningAuthority]
+	return pki.ParseAuthority([]byte(authority.CertificatePem), []byte(authority.KeyPem))
+}
+
+// IssueCertificate returns, in PEM, a certificate for the key publicDER.
+func (d Directory) IssueCertificate(identity pki.Identity, hosts []string, publicDER []byte) (string, error) {
+	publicKey, err := pki.ParsePublicKey(publicDER)
+	if err != nil {
+		return "", err
+	}
+	authority, err := d.ParseSigningAuthority()
+	if err != nil {
+		return "", err
+	}
+	lifetime := time.Duration(d.CertificateLifetimeSeconds) * time.Second
+	certificatePEM, err := authority.IssueCertificate(identity, hosts, publicKey, lifetime)
+	return string(certificatePEM), err
+}
+
+// IssueBundle returns the credentials of a node, with a new key.
+func (d Directory) IssueBundle(identity pki.Identity, hosts []string) (pki.Bundle, error) {
+	key, err := pki.GenerateKey()
+	if err != nil {
+		return pki.Bundle{}, err
+	}
+	certificatePEM, err := d.IssueCertificate(identity, hosts, key.PublicDER)
+	return pki.Bundle{
+		CertificatePEM:  certificatePEM,
+		KeyPEM:          string(key.PEM),
+		AuthoritiesPEM:  d.JoinAuthoritiesPEM(),
+		ServerAddresses: d.ListServerAddresses(),
+		TokenPublicKey:  d.DeriveTokenPublicKey(),
+	}, err
+}
+
+// GenerateAuthority returns the record of a new certificate authority.
+func GenerateAuthority() (*directorypb.Authority, error) {
+	certificatePEM, keyPEM, err := pki.GenerateAuthority()
+	return &directorypb.Authority{CertificatePem: string(certificatePEM), KeyPem: string(keyPEM)}, err
+}

@@ -1,0 +1,74 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+// ValidateAddress checks that address is a host:port that other nodes can dial.
+func ValidateAddress(address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || host == "" {
+		return fmt.Errorf("address %.100q must have the form host:port", address)
+	}
+	if net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("address %q must name a host that other nodes can dial", address)
+	}
+	return nil
+}
+
+// AddServer adds a server to a directory that is being edited.
+func (d Directory) AddServer(name, address string) error {
+	if err := pki.ValidateName(name); err != nil {
+		return fmt.Errorf("server name %w", err)
+	}
+	if err := ValidateAddress(address); err != nil {
+		return fmt.Errorf("server %s: %w", name, err)
+	}
+	for _, server := range d.Servers {
+		if server.Name == name || server.Address == address {
+			return fmt.Errorf("server %s at %s repeats the name or address of server %s at %s", name, address, server.Name, server.Address)
+		}
+	}
+	d.Servers = append(d.Servers, &directorypb.Server{Name: name, Address: address})
+	slices.SortFunc(d.Servers, func(a, b *directorypb.Server) int { return cmp.Compare(a.Name, b.Name) })
+	return nil
+}
+
+// SelectReplicas returns the count servers that hold the fewest replicas,
+// without those in excluded. The first is the one of them that is first in the
+// fewest shards, because the first replica is a shard's preferred leader.
+func (d Directory) SelectReplicas(count int, excluded ...string) []string {
+	replicaCounts, leaderCounts := map[string]int{}, map[string]int{}
+	for _, shard := range d.Shards {
+		leaderCounts[shard.Replicas[0]]++
+		for _, name := range shard.Replicas {
+			replicaCounts[name]++
+		}
+	}
+	var names []string
+	for _, server := range d.Servers {
+		if !slices.Contains(excluded, server.Name) {
+			names = append(names, server.Name)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(replicaCounts[a], replicaCounts[b]) })
+	names = names[:min(count, len(names))]
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(leaderCounts[a], leaderCounts[b]) })
+	return names
+}
+
+// SelectPlatformShard returns the shard that has the fewest platforms.
+func (d Directory) SelectPlatformShard() uint32 {
+	platformCounts := make([]int, len(d.Shards))
+	for _, shard := range d.Platforms {
+		platformCounts[shard]++
+	}
+	return uint32(slices.Index(platformCounts, slices.Min(platformCounts)))
+}
