@@ -1,14 +1,21 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const unknownGroupInterval = time.Second
 
 // HostConfig configures a Host.
 type HostConfig struct {
@@ -28,86 +35,120 @@ type HostConfig struct {
 	Logger *slog.Logger
 }
 
-// GroupConfig configures one replica.
-type GroupConfig struct {
-	ID GroupID
-	// Directory holds the log. If it is missing or empty, the replica waits for
-	// its peers and receives a snapshot.
-	Directory string
-	// Durable is the last entry that the state machine holds durably.
-	Durable   Position
-	Snapshots SnapshotStore
-	// ForceRecovery makes this replica the only voter and commits its whole log.
-	// Entries that it lacks are lost. Former members that are added again
-	// discard their state.
-	ForceRecovery bool
+// Host runs the replicas of one server on a shared transport.
+type Host struct {
+	config    HostConfig
+	startedAt time.Time
+	ctx       context.Context
+	cancel    context.CancelFunc
+	workers   sync.WaitGroup
+
+	// openMutex serializes OpenGroup and Close, which are slow, without delaying messages.
+	openMutex sync.Mutex
+
+	mutex           sync.RWMutex
+	groups          map[GroupID]*Group
+	links           map[linkKey]*link
+	unknownGroupsAt map[GroupID]time.Time
 }
 
-// Host runs the replicas of one server on a shared transport.
-type Host struct{}
-
-// Group is a running replica. Its methods are safe for concurrent use.
-type Group struct{}
-
-// Bootstrap writes the log of a new group. Call it once for each of voters, with the same voters.
-func Bootstrap(fs vfs.FS, directory string, voters []string) error { return errors.ErrUnsupported }
-
 // NewHost returns a host without groups.
-func NewHost(config HostConfig) *Host { return &Host{} }
+func NewHost(config HostConfig) *Host {
+	if config.FS == nil {
+		config.FS = vfs.Default
+	}
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	h := &Host{
+		config:          config,
+		startedAt:       time.Now(),
+		groups:          map[GroupID]*Group{},
+		links:           map[linkKey]*link{},
+		unknownGroupsAt: map[GroupID]time.Time{},
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	return h
+}
 
-// Accept serves an authenticated connection until it ends, and closes it.
-func (h *Host) Accept(peerName string, conn net.Conn) {}
+func (h *Host) readClock() Instant {
+	return Instant{Monotonic: time.Since(h.startedAt), WallUnixNanoseconds: h.config.WallClock().UnixNano()}
+}
 
 // OpenGroup starts a replica.
-func (h *Host) OpenGroup(config GroupConfig) (*Group, error) { return nil, errors.ErrUnsupported }
+func (h *Host) OpenGroup(config GroupConfig) (*Group, error) {
+	h.openMutex.Lock()
+	defer h.openMutex.Unlock()
+	if h.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	if h.getGroup(config.ID) != nil {
+		return nil, fmt.Errorf("open group %d: %w", config.ID, ErrAlreadyExists)
+	}
+	group, err := openGroup(h, config)
+	if err != nil {
+		return nil, fmt.Errorf("open group %d: %w", config.ID, err)
+	}
+	h.mutex.Lock()
+	h.groups[config.ID] = group
+	h.mutex.Unlock()
+	group.workers.Go(group.runTicker)
+	group.workers.Go(group.runWriter)
+	return group, nil
+}
+
+func (h *Host) getGroup(id GroupID) *Group {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.groups[id]
+}
+
+func (h *Host) listGroups() []*Group {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return slices.Collect(maps.Values(h.groups))
+}
+
+func (h *Host) removeGroup(id GroupID) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.groups, id)
+}
+
+// deliverMessage passes a received message to its group.
+func (h *Host) deliverMessage(message Message) {
+	id := GroupID(message.Header.GetGroup())
+	if group := h.getGroup(id); group != nil {
+		group.update(func(node *Node) { node.Step(message) })
+		return
+	}
+	if h.config.OnUnknownGroup == nil || !isMember(message.Header.GetPing().GetMembership(), h.config.Name) {
+		return
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.unknownGroupsAt[id]) >= unknownGroupInterval {
+		h.unknownGroupsAt[id] = time.Now()
+		go h.config.OnUnknownGroup(id)
+	}
+}
+
+func (h *Host) reportPeerDown(name string) {
+	for _, group := range h.listGroups() {
+		group.update(func(node *Node) { node.ReportPeerDown(name) })
+	}
+}
 
 // Close closes every group and connection.
-func (h *Host) Close() error { return nil }
-
-// Propose appends data to the log if this replica is the ready leader of term. It does not block.
-func (g *Group) Propose(term uint64, data []byte) error { return ErrNotLeader }
-
-// EventsReady receives a value when TakeEvents may have something to return.
-func (g *Group) EventsReady() <-chan struct{} { return nil }
-
-// TakeEvents returns the pending events, in order.
-func (g *Group) TakeEvents() []Event { return nil }
-
-// RequestRead returns an increasing ticket that an EventRead will cover.
-func (g *Group) RequestRead() uint64 { return 0 }
-
-// ReportDurable allows compaction up to index.
-func (g *Group) ReportDurable(index uint64) {}
-
-// ReportSnapshotInstalled answers an EventSnapshot.
-func (g *Group) ReportSnapshotInstalled() {}
-
-// Now returns the time that a majority vouches for.
-func (g *Group) Now() time.Time { return time.Time{} }
-
-// Status returns this replica's view of the group.
-func (g *Group) Status() Status { return Status{} }
-
-// Leader returns the known leader, or an empty string.
-func (g *Group) Leader() string { return "" }
-
-// TransferLeadership hands leadership to target, or to the best voter if target is empty.
-func (g *Group) TransferLeadership(ctx context.Context, target string) error { return ErrNotLeader }
-
-// AddLearner adds a non-voting member.
-func (g *Group) AddLearner(ctx context.Context, name string) error { return ErrNotLeader }
-
-// PromoteLearner waits until a learner has caught up, and makes it a voter.
-func (g *Group) PromoteLearner(ctx context.Context, name string) error { return ErrNotLeader }
-
-// RemoveMember removes a voter or a learner.
-func (g *Group) RemoveMember(ctx context.Context, name string) error { return ErrNotLeader }
-
-// CheckRestart returns an error that wraps ErrUnsafe if the group needs the named server for its quorum.
-func (g *Group) CheckRestart(name string) error { return ErrUnsafe }
-
-// Close stops the replica and keeps its log.
-func (g *Group) Close() error { return nil }
-
-// Delete stops the replica and erases its log.
-func (g *Group) Delete() error { return nil }
+func (h *Host) Close() error {
+	h.openMutex.Lock()
+	defer h.openMutex.Unlock()
+	var err error
+	for _, group := range h.listGroups() {
+		err = errors.Join(err, group.Close())
+	}
+	h.cancel()
+	h.workers.Wait()
+	return err
+}

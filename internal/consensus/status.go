@@ -1,5 +1,7 @@
 package consensus
 
+import "fmt"
+
 // Standing is a replica's progress through the restart rule (see recovery.go).
 type Standing uint8
 
@@ -56,4 +58,50 @@ type MemberStatus struct {
 	LastIndex    uint64
 	ClockTrusted bool
 	DiskHealthy  bool
+}
+
+// Leader returns the known leader, or an empty string.
+func (n *Node) Leader() string { return n.leader }
+
+// Status returns this replica's view of the group.
+func (n *Node) Status() Status {
+	status := Status{
+		Term:         n.state.Term,
+		Leader:       n.leader,
+		Ready:        n.acceptsProposals(),
+		Standing:     n.recovery.standing,
+		Removed:      n.isRemoved(),
+		FirstIndex:   n.storage.base.Index + 1,
+		CommitIndex:  n.state.Commit,
+		LastIndex:    n.last.Index,
+		DurableIndex: n.durableIndex,
+	}
+	for _, name := range listMembers(n.newestMembership) {
+		status.Members = append(status.Members, n.getMemberStatus(name))
+	}
+	return status
+}
+
+func (n *Node) getMemberStatus(name string) MemberStatus {
+	status := MemberStatus{Name: name, Learner: !isVoter(n.newestMembership, name)}
+	if peer := n.peers.getPeer(name); name == n.name {
+		status.Standing, status.LastIndex = n.recovery.standing, n.last.Index
+		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
+	} else if n.isReachable(peer) {
+		status.Standing, status.LastIndex = peer.getStanding(), peer.pong.GetLastIndex()
+		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
+	}
+	return status
+}
+
+// CheckRestart returns an error that wraps ErrUnsafe unless a majority of the voters
+// is active without the named server. Such a majority both keeps the group
+// available and can confirm the server afterwards.
+func (n *Node) CheckRestart(name string) error {
+	voters := n.newestMembership.GetVoters()
+	if len(voters) > 0 && !isVoter(n.newestMembership, name) || n.hasQuorumWithout(name, voters) {
+		return nil
+	}
+	return fmt.Errorf("restart %s: group %d needs %d other active voters among %q: %w",
+		name, n.config.Group, computeMajority(len(voters)), voters, ErrUnsafe)
 }

@@ -1,0 +1,283 @@
+package consensus
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+)
+
+const (
+	// rankInterval, plus two round trips, separates the campaigns of consecutive ranks.
+	rankInterval       = 20 * time.Millisecond
+	maxPreVoteInterval = 200 * time.Millisecond
+	maxVoteTimeout     = 8 * electionTimeout
+)
+
+// election decides when to campaign and when a campaign has won.
+//
+// Followers learn of a crashed leader at the same moment, from its connections. They
+// campaign in a fixed order, one interval apart, which avoids split votes without the
+// long random delay that Raft would use.
+//
+// Granted votes are held back from Raft until they form a quorum under the restart
+// rule, and until each voter has then answered a new ping from the incarnation that
+// voted. Without that second round, a voter could vote, roll back, be confirmed by
+// peers that had not yet seen the term, and vote in it again. With it, a vote that
+// counts was followed by a moment at which a whole majority had reached the term,
+// and any later confirmation meets that majority.
+type election struct {
+	leaderHeardAt time.Duration
+	formerLeader  string
+	campaignAt    time.Duration
+	// preVoteInterval and voteTimeout grow with each failed attempt.
+	preVoteInterval time.Duration
+	voteTimeout     time.Duration
+	grants          []grant
+}
+
+type grant struct {
+	voter    string
+	header   *consensuspb.Header
+	response *raftpb.Message
+	// nextPing is the sequence of the first ping sent after the grant arrived.
+	nextPing uint64
+}
+
+func isVoteGrant(message *raftpb.Message) bool {
+	return (message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp) && !message.GetReject()
+}
+
+func (n *Node) tickElection() {
+	switch {
+	case n.recovery.standing == StandingProbing:
+	case n.leader != "":
+		if n.uptime-n.election.leaderHeardAt >= electionTimeout {
+			n.abandonLeader()
+		}
+	default:
+		n.campaignIfDue()
+	}
+}
+
+// abandonLeader ends the leader's lease on this replica, so that it grants pre-votes.
+func (n *Node) abandonLeader() {
+	_ = n.raft.ForgetLeader() // fails only for a leader
+	n.advance()
+	n.campaignIfDue()
+}
+
+// scheduleCampaign sets this replica's turn after the loss of a leader.
+func (n *Node) scheduleCampaign() {
+	delay := time.Duration(n.computeRank()) * n.computeRankInterval()
+	if !n.clock.isTrusted {
+		delay += electionTimeout
+	}
+	n.election.campaignAt = n.uptime + delay
+}
+
+// computeRank returns the number of eligible voters that campaign before this
+// replica. The order is rotated by group, which spreads leaders over the servers.
+func (n *Node) computeRank() (rank int) {
+	voters := n.membership.GetVoters()
+	for i := range voters {
+		name := voters[(i+int(n.config.Group))%len(voters)]
+		if name == n.election.formerLeader {
+			continue
+		}
+		if name == n.name {
+			break
+		}
+		peer := n.peers.getPeer(name)
+		if n.recovery.standing != StandingActive && n.isReachable(peer) || n.isHealthy(peer) && peer.pong.GetClockTrusted() {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (n *Node) computeRankInterval() time.Duration {
+	var roundTrip time.Duration
+	for _, name := range n.membership.GetVoters() {
+		if peer := n.peers.getPeer(name); n.isReachable(peer) {
+			roundTrip = max(roundTrip, peer.roundTrip)
+		}
+	}
+	return rankInterval + 2*roundTrip
+}
+
+func (n *Node) addJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(n.random.Int64N(int64(duration)))
+}
+
+func (n *Node) campaignIfDue() {
+	election := &n.election
+	if n.uptime < election.campaignAt || !n.isDiskHealthy() || !isVoter(n.membership, n.name) || n.isRemoved() {
+		return
+	}
+	// The first retry is quick: a peer may have ignored the pre-vote only because it
+	// had not yet seen the leader's connection close.
+	election.preVoteInterval = min(max(2*election.preVoteInterval, TickInterval/2), maxPreVoteInterval)
+	election.campaignAt = n.uptime + n.addJitter(election.preVoteInterval)
+	election.grants = nil
+	_ = n.raft.Campaign() // Raft declines while a membership change is unapplied
+}
+
+// deferToCandidate postpones this replica's campaign while a peer's may succeed.
+func (n *Node) deferToCandidate(request *raftpb.Message) {
+	var delay time.Duration
+	switch request.GetType() {
+	case raftpb.MsgPreVote:
+		// Bounded by the rank, so that a hopeless candidate cannot postpone others forever.
+		if n.election.preVoteInterval == 0 && n.election.campaignAt < n.uptime+n.computeRankInterval() {
+			n.election.preVoteInterval = TickInterval
+			delay = n.computeRankInterval()
+		}
+	case raftpb.MsgVote:
+		if n.raft.BasicStatus().GetVote() == request.GetFrom() {
+			n.advance()
+			delay = n.extendVoteTimeout()
+		}
+	}
+	if delay > 0 && !(Position{Index: request.GetIndex(), Term: request.GetLogTerm()}).isBefore(n.last) {
+		n.election.campaignAt = max(n.election.campaignAt, n.uptime+delay)
+	}
+}
+
+// extendVoteTimeout returns how long to wait for an election, which takes two syncs
+// and two round trips however slow those are.
+func (n *Node) extendVoteTimeout() time.Duration {
+	n.election.voteTimeout = min(max(2*n.election.voteTimeout, electionTimeout/2), maxVoteTimeout)
+	return n.addJitter(n.election.voteTimeout)
+}
+
+// recordRejection shortens the wait after what is probably a split vote.
+func (n *Node) recordRejection(response *raftpb.Message) {
+	if n.role == raft.StateCandidate && response.GetType() == raftpb.MsgVoteResp && response.GetTerm() == n.state.Term {
+		retryDelay := time.Duration(n.computeRank()+1)*n.computeRankInterval() + n.addJitter(n.election.voteTimeout/16+1)
+		n.election.campaignAt = min(n.election.campaignAt, n.uptime+retryDelay)
+	}
+}
+
+func (n *Node) isCurrentGrant(response *raftpb.Message) bool {
+	if response.GetType() == raftpb.MsgPreVoteResp {
+		return n.role == raft.StatePreCandidate && response.GetTerm() == n.state.Term+1
+	}
+	return n.role == raft.StateCandidate && response.GetTerm() == n.state.Term
+}
+
+func (n *Node) recordGrant(voter string, header *consensuspb.Header, response *raftpb.Message) {
+	election := &n.election
+	if !n.isCurrentGrant(response) || slices.ContainsFunc(election.grants, func(g grant) bool { return g.voter == voter }) {
+		return
+	}
+	election.grants = append(election.grants, grant{voter, header, response, n.peers.pingSequence + 1})
+	if n.role == raft.StateCandidate && n.isElectionQuorum(election.grants) {
+		n.sendPings()
+	}
+	n.countGrants()
+}
+
+// countGrants passes the grants to Raft if they win the current round.
+func (n *Node) countGrants() {
+	winning := n.election.grants
+	if n.role == raft.StateCandidate {
+		winning = n.findVerifiedQuorum()
+	}
+	if len(winning) == 0 || !n.isElectionQuorum(winning) {
+		return
+	}
+	n.election.grants = nil
+	for _, grant := range winning {
+		n.stepRaft(grant.response)
+	}
+}
+
+// findVerifiedQuorum returns a quorum of grants that all arrived before a ping
+// which all of their voters have answered, or nil.
+func (n *Node) findVerifiedQuorum() []grant {
+	grants := n.election.grants
+	for i, latest := range grants {
+		verified := slices.DeleteFunc(slices.Clone(grants[:i+1]), func(g grant) bool { return !n.isVerified(g, latest.nextPing) })
+		if n.isElectionQuorum(verified) {
+			return verified
+		}
+	}
+	return nil
+}
+
+func (n *Node) isVerified(g grant, pingSequence uint64) bool {
+	peer := n.peers.getPeer(g.voter)
+	// The logs are compared again in case the vote was for an earlier incarnation of this replica.
+	return g.voter == n.name || peer.pong.GetPingSequence() >= pingSequence &&
+		peer.header.GetIncarnation() == g.header.GetIncarnation() && !n.last.isBefore(peer.getLastPosition())
+}
+
+func (n *Node) isElectionQuorum(grants []grant) bool {
+	if !slices.ContainsFunc(grants, func(g grant) bool { return g.voter == n.name }) {
+		return false
+	}
+	count := countVotes(n.membership, grants)
+	if count.total < computeMajority(count.voterCount) {
+		return false
+	}
+	if count.trusted >= computeMajority(count.voterCount) {
+		return true
+	}
+	// A rollback may have taken this replica's membership back too.
+	return count.hasExtendedQuorum() && countVotes(n.newestMembership, grants).hasExtendedQuorum() && !n.hasBetterCandidate()
+}
+
+func countVotes(membership *consensuspb.Membership, grants []grant) tally {
+	count := tally{voterCount: len(membership.GetVoters())}
+	for _, grant := range grants {
+		if isVoter(membership, grant.voter) {
+			count.add(Standing(grant.header.GetStanding()) == StandingActive, grant.header.GetLogLost())
+		}
+	}
+	return count
+}
+
+// hasBetterCandidate reports whether a reachable voter has a more recent log. An
+// extended quorum yields to it, so that two rollbacks among five replicas lose
+// nothing as long as the other three answer.
+func (n *Node) hasBetterCandidate() bool {
+	return slices.ContainsFunc(n.membership.GetVoters(), func(name string) bool {
+		peer := n.peers.getPeer(name)
+		return n.isReachable(peer) && peer.pong.GetDiskHealthy() && n.last.isBefore(peer.getLastPosition())
+	})
+}
+
+// observeRaftState follows Raft's changes of term, role and leader.
+func (n *Node) observeRaftState(ready raft.Ready) {
+	oldTerm, oldRole, oldLeader := n.state.Term, n.role, n.leader
+	if hardState := ready.HardState; hardState != nil {
+		n.state.Term, n.state.Vote, n.state.Commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+	}
+	if ready.SoftState != nil {
+		n.role, n.leader = ready.RaftState, n.peers.getName(ready.Lead)
+	}
+	if n.state.Term == oldTerm && n.role == oldRole && n.leader == oldLeader {
+		return
+	}
+	election := &n.election
+	election.grants = nil
+	switch {
+	case n.leader != "":
+		election.preVoteInterval, election.voteTimeout, election.campaignAt = 0, 0, math.MaxInt64
+		n.acceptLeader()
+	case n.role == raft.StateCandidate:
+		election.campaignAt = n.uptime + n.extendVoteTimeout()
+	case oldLeader != "":
+		election.formerLeader = oldLeader
+		n.scheduleCampaign()
+	}
+	if oldRole == raft.StateLeader && n.leader == "" && (n.state.Term == oldTerm || n.state.Vote == raft.None) {
+		n.broadcastResignation(oldTerm)
+	}
+	n.announceLeadership()
+}

@@ -1,0 +1,282 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
+)
+
+// GroupConfig configures one replica.
+type GroupConfig struct {
+	ID GroupID
+	// Directory holds the log. If it is missing or empty, the replica waits for
+	// its peers and receives a snapshot.
+	Directory string
+	// Durable is the last entry that the state machine holds durably.
+	Durable   Position
+	Snapshots SnapshotStore
+	// ForceRecovery makes this replica the only voter and commits its whole log.
+	// Entries that it lacks are lost. Former members that are added again
+	// discard their state. Set it for one start only.
+	ForceRecovery bool
+	Limits        Limits
+}
+
+// Group is a running replica. Its methods are safe for concurrent use.
+//
+// There is no event loop: the goroutine that has an input runs the Node under a
+// mutex, which saves a goroutine switch at every hop of a commit. Only the blocking
+// work (the disk, each connection, snapshots) has goroutines of its own.
+type Group struct {
+	host          *Host
+	config        GroupConfig
+	directoryLock io.Closer
+	ctx           context.Context
+	cancel        context.CancelFunc
+	workers       sync.WaitGroup
+	close         func() error
+
+	eventsReady chan struct{}
+	writeReady  chan struct{}
+	// stagingMutex admits one incoming snapshot at a time.
+	stagingMutex sync.Mutex
+
+	mutex    sync.Mutex
+	node     *Node
+	isClosed bool
+	// snapshotSenders cancels the latest transfer to each member.
+	snapshotSenders map[string]context.CancelFunc
+}
+
+func openGroup(host *Host, config GroupConfig) (*Group, error) {
+	fs := host.config.FS
+	if err := wal.CreateDirectory(fs, config.Directory); err != nil {
+		return nil, err
+	}
+	directoryLock, err := fs.Lock(fs.PathJoin(config.Directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock %s: %w", config.Directory, err)
+	}
+	node, err := OpenNode(NodeConfig{
+		Name:          host.config.Name,
+		Group:         config.ID,
+		FS:            fs,
+		Directory:     config.Directory,
+		Durable:       config.Durable,
+		ForceRecovery: config.ForceRecovery,
+		Limits:        config.Limits,
+		Clock:         host.readClock,
+		Seed:          rand.Uint64(),
+		Logger:        host.config.Logger.With("group", config.ID),
+	})
+	if err != nil {
+		return nil, errors.Join(err, directoryLock.Close())
+	}
+	g := &Group{
+		host:            host,
+		config:          config,
+		directoryLock:   directoryLock,
+		eventsReady:     make(chan struct{}, 1),
+		writeReady:      make(chan struct{}, 1),
+		node:            node,
+		snapshotSenders: map[string]context.CancelFunc{},
+	}
+	g.ctx, g.cancel = context.WithCancel(host.ctx)
+	g.close = sync.OnceValue(g.stop)
+	return g, nil
+}
+
+// update runs change on the node, unless the group is closed, and dispatches its output.
+func (g *Group) update(change func(*Node)) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isClosed {
+		return
+	}
+	change(g.node)
+	for _, message := range g.node.TakeMessages() {
+		g.host.sendMessage(message)
+	}
+	if g.node.HasWrite() {
+		signal(g.writeReady)
+	}
+	if g.node.HasEvents() {
+		signal(g.eventsReady)
+	}
+	for _, name := range g.node.TakeSnapshotRequests() {
+		g.startSnapshotSender(name)
+	}
+}
+
+// inspect returns the result of a query that does not change the node.
+func inspect[T any](g *Group, query func(*Node) T) T {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return query(g.node)
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (g *Group) runTicker() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		g.update((*Node).Tick)
+		select {
+		case <-g.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (g *Group) runWriter() {
+	var write *Write
+	for g.ctx.Err() == nil {
+		g.update(func(node *Node) {
+			if write != nil {
+				node.CompleteWrite(write)
+			}
+			write = node.TakeWrite()
+		})
+		if write != nil {
+			write.Execute()
+			continue
+		}
+		select {
+		case <-g.ctx.Done():
+		case <-g.writeReady:
+		}
+	}
+}
+
+// Propose is [Node.Propose]. It does not block.
+func (g *Group) Propose(term uint64, data []byte) error {
+	err := ErrClosed
+	g.update(func(node *Node) { err = node.Propose(term, data) })
+	return err
+}
+
+// EventsReady receives a value when TakeEvents may have something to return.
+func (g *Group) EventsReady() <-chan struct{} { return g.eventsReady }
+
+// TakeEvents returns the pending events, in order.
+func (g *Group) TakeEvents() (events []Event) {
+	g.update(func(node *Node) { events = node.TakeEvents() })
+	return events
+}
+
+// RequestRead is [Node.RequestRead].
+func (g *Group) RequestRead() (ticket uint64) {
+	g.update(func(node *Node) { ticket = node.RequestRead() })
+	return ticket
+}
+
+// ReportDurable allows compaction up to index.
+func (g *Group) ReportDurable(index uint64) {
+	g.update(func(node *Node) { node.ReportDurable(index) })
+}
+
+// ReportSnapshotInstalled answers an EventSnapshot.
+func (g *Group) ReportSnapshotInstalled() { g.update((*Node).ReportSnapshotInstalled) }
+
+// Now is [Node.Now].
+func (g *Group) Now() time.Time { return inspect(g, (*Node).Now) }
+
+// Status returns this replica's view of the group.
+func (g *Group) Status() Status { return inspect(g, (*Node).Status) }
+
+// Leader returns the known leader, or an empty string.
+func (g *Group) Leader() string { return inspect(g, (*Node).Leader) }
+
+// CheckRestart is [Node.CheckRestart].
+func (g *Group) CheckRestart(name string) error {
+	return inspect(g, func(node *Node) error { return node.CheckRestart(name) })
+}
+
+// pollUntilDone calls attempt once a tick until it is done or fails.
+func (g *Group) pollUntilDone(ctx context.Context, attempt func(*Node) (isDone bool, err error)) error {
+	for {
+		isDone, err := false, ErrClosed
+		g.update(func(node *Node) { isDone, err = attempt(node) })
+		if isDone || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(TickInterval):
+		}
+	}
+}
+
+// TransferLeadership hands leadership to target, or to the best voter if target is
+// empty, and waits for the next leader. It works on the leader only.
+func (g *Group) TransferLeadership(ctx context.Context, target string) error {
+	var oldTerm uint64
+	err := ErrClosed
+	g.update(func(node *Node) { oldTerm, err = node.state.Term, node.TransferLeadership(target) })
+	if err != nil || target == g.host.config.Name {
+		return err
+	}
+	return g.pollUntilDone(ctx, func(node *Node) (bool, error) {
+		if node.state.Term == oldTerm || node.leader == "" {
+			return false, nil
+		}
+		if node.isLeader() || target != "" && node.leader != target {
+			return false, fmt.Errorf("transfer leadership to target=%q: %s was elected instead", target, node.leader)
+		}
+		return true, nil
+	})
+}
+
+func (g *Group) changeMembership(ctx context.Context, change MembershipChange, name string) error {
+	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name) })
+}
+
+// AddLearner adds a non-voting member. Like the other membership changes, it works
+// on the leader only, and succeeds at once if the change is already in force.
+func (g *Group) AddLearner(ctx context.Context, name string) error {
+	return g.changeMembership(ctx, AddLearner, name)
+}
+
+// PromoteLearner waits until a learner has caught up, and makes it a voter.
+func (g *Group) PromoteLearner(ctx context.Context, name string) error {
+	return g.changeMembership(ctx, PromoteLearner, name)
+}
+
+// RemoveMember removes a learner, or a voter other than the leader. It refuses to
+// leave the group without a healthy majority.
+func (g *Group) RemoveMember(ctx context.Context, name string) error {
+	return g.changeMembership(ctx, RemoveMember, name)
+}
+
+// Close stops the replica and keeps its log. The SnapshotStore is not used afterwards.
+func (g *Group) Close() error { return g.close() }
+
+func (g *Group) stop() error {
+	g.update(func(node *Node) {
+		node.Resign()
+		g.isClosed = true
+		g.cancel()
+	})
+	g.workers.Wait()
+	defer g.host.removeGroup(g.config.ID)
+	return errors.Join(g.node.Close(), g.directoryLock.Close())
+}
+
+// Delete stops the replica and erases its directory.
+func (g *Group) Delete() error {
+	return errors.Join(g.Close(), g.host.config.FS.RemoveAll(g.config.Directory))
+}

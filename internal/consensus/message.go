@@ -1,0 +1,116 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+)
+
+// Message travels between two replicas of a group. The network may lose, delay,
+// reorder or duplicate it. Its contents must not be modified.
+type Message struct {
+	From, To string
+	Header   *consensuspb.Header
+	// Raft is nil if Header has a body.
+	Raft *raftpb.Message
+}
+
+// TakeMessages returns the messages to send.
+func (n *Node) TakeMessages() []Message {
+	messages := n.messages
+	n.messages = nil
+	return messages
+}
+
+func (n *Node) newHeader() *consensuspb.Header {
+	return &consensuspb.Header{
+		Group:       uint32(n.config.Group),
+		Generation:  n.generation,
+		Incarnation: n.recovery.incarnation,
+		Standing:    uint32(n.recovery.standing),
+		LogLost:     n.state.LogLost,
+	}
+}
+
+func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	to := n.peers.getName(message.GetTo())
+	n.messages = append(n.messages, Message{From: n.name, To: to, Header: n.newHeader(), Raft: message})
+}
+
+// broadcast sends header to every other member.
+func (n *Node) broadcast(header *consensuspb.Header) {
+	for _, name := range n.peers.contacts {
+		n.messages = append(n.messages, Message{From: n.name, To: name, Header: header})
+	}
+}
+
+// Step accepts a message from a peer.
+func (n *Node) Step(message Message) {
+	if message.From == n.name {
+		return
+	}
+	peer, header := n.peers.getPeer(message.From), message.Header
+	switch body := header.GetBody().(type) {
+	case *consensuspb.Header_Ping:
+		n.learnMembership(body.Ping.GetMembership())
+		n.answerPing(peer, header, body.Ping)
+	case *consensuspb.Header_Pong:
+		n.learnMembership(body.Pong.GetMembership())
+		n.acceptPong(peer, header, body.Pong)
+	case *consensuspb.Header_Resignation:
+		if n.isFromCurrentGeneration(header) && body.Resignation.GetTerm() == n.state.Term {
+			n.ReportPeerDown(message.From)
+		}
+	default:
+		if n.acceptsRaftMessage(message) {
+			n.stepPeerMessage(message)
+		}
+	}
+	n.advance()
+}
+
+func (n *Node) isFromCurrentGeneration(header *consensuspb.Header) bool {
+	return header.GetGeneration() == n.generation && n.generation == n.newestMembership.GetGeneration()
+}
+
+func (n *Node) acceptsRaftMessage(message Message) bool {
+	return n.recovery.standing != StandingProbing && n.isFromCurrentGeneration(message.Header) &&
+		message.Raft.GetFrom() == computeRaftID(message.From)
+}
+
+func (n *Node) stepPeerMessage(message Message) {
+	request := message.Raft
+	switch request.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if request.GetTerm() >= n.state.Term {
+			n.election.leaderHeardAt = n.uptime
+		}
+		if request.GetType() == raftpb.MsgHeartbeat {
+			request = n.limitHeartbeatCommit(request)
+		} else if len(request.GetEntries()) > 0 && n.isApplyLagging() {
+			return
+		}
+	case raftpb.MsgVote:
+		if request.GetTerm() <= n.recovery.voteBarrier {
+			return
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+		if isVoteGrant(request) {
+			n.recordGrant(message.From, message.Header, request)
+			return
+		}
+		n.recordRejection(request)
+	case raftpb.MsgReadIndex:
+		// Raft would forward this, and the answer would go to a replica that the
+		// leader may not know. The requester retries instead.
+		if !n.isLeader() || !n.canAnswerReads() {
+			return
+		}
+	}
+	n.stepRaft(request)
+	n.deferToCandidate(request)
+}
+
+func (n *Node) isApplyLagging() bool {
+	return n.storage.getBytesThrough(n.state.Commit)-n.storage.getBytesThrough(n.delivered.Index) > maxUndeliveredBytes
+}

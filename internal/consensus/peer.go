@@ -1,0 +1,155 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+)
+
+// peerSet holds what the other replicas have reported.
+//
+// Every replica pings every other member, outside Raft. A pong names the ping's
+// incarnation and sequence, so it is known to be more recent than that ping, however
+// the network behaves. The restart rule, vote verification, the clock check and
+// member status all rest on this one exchange.
+type peerSet struct {
+	byID map[uint64]*peer
+	// contacts are the other members of the applied and of the newest membership, sorted.
+	contacts     []string
+	pingSequence uint64
+	nextPingAt   time.Duration
+}
+
+type peer struct {
+	name string
+	// header and pong are the answer to the latest answered ping, or nil.
+	header  *consensuspb.Header
+	pong    *consensuspb.Pong
+	heardAt time.Duration
+	// roundTrip is an estimate that falls at once and rises slowly.
+	roundTrip time.Duration
+	clock     clockSample
+}
+
+func (s *peerSet) getPeer(name string) *peer {
+	id := computeRaftID(name)
+	if s.byID[id] == nil {
+		if s.byID == nil {
+			s.byID = map[uint64]*peer{}
+		}
+		s.byID[id] = &peer{name: name}
+	}
+	return s.byID[id]
+}
+
+// getName returns the name of a member or of a past sender, or "" for raft.None.
+func (s *peerSet) getName(id uint64) string {
+	if peer := s.byID[id]; peer != nil {
+		return peer.name
+	}
+	return ""
+}
+
+func (s *peerSet) forgetReports() {
+	for _, known := range s.byID {
+		*known = peer{name: known.name}
+	}
+	s.nextPingAt = 0
+}
+
+func (p *peer) getStanding() Standing { return Standing(p.header.GetStanding()) }
+
+func (p *peer) getLastPosition() Position {
+	return Position{Index: p.pong.GetLastIndex(), Term: p.pong.GetLastTerm()}
+}
+
+func (n *Node) isReachable(p *peer) bool { return p.pong != nil && n.uptime-p.heardAt < peerTimeout }
+
+// isHealthy reports whether a peer is reachable and counts toward a majority.
+func (n *Node) isHealthy(p *peer) bool {
+	return n.isReachable(p) && p.getStanding() == StandingActive && p.pong.GetDiskHealthy()
+}
+
+func (n *Node) sendPings() {
+	n.peers.pingSequence++
+	n.peers.nextPingAt = n.uptime + pingInterval
+	header := n.newHeader()
+	header.Body = &consensuspb.Header_Ping{Ping: &consensuspb.Ping{
+		Sequence:        n.peers.pingSequence,
+		SentNanoseconds: int64(n.config.Clock().Monotonic),
+		Membership:      n.newestMembership,
+	}}
+	n.broadcast(header)
+}
+
+func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consensuspb.Ping) {
+	pong := &consensuspb.Pong{
+		PingIncarnation:     request.GetIncarnation(),
+		PingSequence:        ping.GetSequence(),
+		PingSentNanoseconds: ping.GetSentNanoseconds(),
+		Term:                n.state.Term,
+		LastIndex:           n.last.Index,
+		LastTerm:            n.last.Term,
+		Leading:             n.isLeader(),
+		WallUnixNanoseconds: n.config.Clock().WallUnixNanoseconds,
+		ClockTrusted:        n.clock.isTrusted,
+		DiskHealthy:         n.isDiskHealthy(),
+		Membership:          n.newestMembership,
+	}
+	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
+		// Whatever a leader has not yet synced, it appended in its own term.
+		pong.MatchIndex, pong.MatchTerm = match, n.state.Term
+		if match <= n.storage.getLastIndex() {
+			pong.MatchTerm = n.storage.getPosition(match).Term
+		}
+	}
+	header := n.newHeader()
+	header.Body = &consensuspb.Header_Pong{Pong: pong}
+	n.messages = append(n.messages, Message{From: n.name, To: from.name, Header: header})
+}
+
+// getMatchIndex returns the last index that a member has acknowledged to this leader.
+func (n *Node) getMatchIndex(name string) (match uint64) {
+	if !n.isLeader() {
+		return 0
+	}
+	expectedID := computeRaftID(name)
+	n.visitProgress(func(id uint64, progress tracker.Progress) {
+		if id == expectedID {
+			match = progress.Match
+		}
+	})
+	return match
+}
+
+func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensuspb.Pong) {
+	if !n.isFromCurrentGeneration(header) || pong.GetPingIncarnation() != n.recovery.incarnation ||
+		pong.GetPingSequence() <= from.pong.GetPingSequence() {
+		return
+	}
+	now, sentAt := n.config.Clock(), time.Duration(pong.GetPingSentNanoseconds())
+	roundTrip := now.Monotonic - sentAt
+	if from.pong != nil && roundTrip > from.roundTrip {
+		roundTrip = from.roundTrip + min(roundTrip-from.roundTrip, pingInterval)/8
+	}
+	from.header, from.pong, from.heardAt, from.roundTrip = header, pong, n.uptime, min(roundTrip, electionTimeout)
+	from.clock.record(pong.GetWallUnixNanoseconds(), sentAt, now.Monotonic)
+	if !n.clock.isTrusted {
+		n.checkClock(now)
+	}
+	n.checkConfirmation()
+	n.compareWithLeader(pong)
+	n.countGrants()
+}
+
+// ReportPeerDown says that a connection to a peer was reset. If that peer is the
+// leader, the election starts without waiting for a timeout. A false report is
+// harmless, since replicas that still hear the leader refuse pre-votes.
+func (n *Node) ReportPeerDown(name string) {
+	if name == n.leader && !n.isLeader() {
+		n.abandonLeader()
+		n.advance()
+	}
+}

@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
+)
+
+// recovery is the state of the restart rule.
+//
+// A disk that was rolled back looks exactly like one that was not, so every replica
+// starts as if it had forgotten votes and acknowledgements:
+//
+//  1. Probing. It stays out of Raft until a quorum of its peers has reported their
+//     terms. It adopts the highest one and never votes in it. That covers every
+//     forgotten vote that has counted or can still count (see election.go).
+//  2. Catching up. It follows a leader of that term or a later one, and its new
+//     acknowledgements count. It asks the leader where its log ends. That covers
+//     every forgotten acknowledgement.
+//  3. Active, once it holds that entry durably, or wins an election.
+//
+// If too many replicas restart to leave an active majority, both steps and the
+// election use the larger quorum of [tally.hasExtendedQuorum] instead.
+// models/restart.pml checks the rule.
+type recovery struct {
+	incarnation uint64
+	standing    Standing
+	startedAt   time.Duration
+	voteBarrier uint64 // no vote is cast in this term or below
+
+	// catchUpTarget is the end of the log of the leader of targetTerm.
+	catchUpTarget Position
+	targetTerm    uint64
+	// matchedIndex is known, in this incarnation, to match the leader of matchedTerm.
+	matchedIndex uint64
+	matchedTerm  uint64
+}
+
+// tally counts the voters that take part in a decision.
+type tally struct {
+	voterCount int
+	total      int
+	trusted    int // remember everything that the decision depends on
+	intact     int // are not known to have lost their log
+}
+
+func (t *tally) add(isTrusted, isLogLost bool) {
+	t.total++
+	if isTrusted {
+		t.trusted++
+	}
+	if isTrusted || !isLogLost {
+		t.intact++
+	}
+}
+
+func computeMajority(voterCount int) int { return voterCount/2 + 1 }
+
+// computeBlockingCount returns the size of the smallest set that intersects every majority.
+func computeBlockingCount(voterCount int) int { return voterCount - computeMajority(voterCount) + 1 }
+
+// hasExtendedQuorum reports whether the counted voters share two members with every
+// majority (3 of 3, 4 of 5), so that one may have been rolled back unnoticed. Those
+// known to have lost their log must not be needed for the intersection.
+func (t tally) hasExtendedQuorum() bool {
+	blockingCount := computeBlockingCount(t.voterCount)
+	return t.total >= min(blockingCount+1, t.voterCount) && t.intact >= blockingCount
+}
+
+// checkConfirmation ends the probing phase if enough voters have reported their terms.
+func (n *Node) checkConfirmation() {
+	voters := n.newestMembership.GetVoters()
+	if n.recovery.standing != StandingProbing || len(voters) == 0 || n.generation != n.newestMembership.GetGeneration() {
+		return
+	}
+	count, highestTerm := tally{voterCount: len(voters)}, n.state.Term
+	for _, name := range voters {
+		if peer := n.peers.getPeer(name); name == n.name {
+			count.add(false, n.state.LogLost)
+		} else if peer.pong != nil {
+			count.add(peer.getStanding() != StandingProbing, peer.header.GetLogLost())
+			highestTerm = max(highestTerm, peer.pong.GetTerm())
+		}
+	}
+	// The extended quorum tolerates only one rollback, so it is the last resort.
+	hasWaitedForAll := count.total == len(voters) || n.uptime-n.recovery.startedAt >= peerTimeout
+	if count.trusted < computeBlockingCount(len(voters)) && (!hasWaitedForAll || !count.hasExtendedQuorum()) {
+		return
+	}
+	n.recovery.standing, n.recovery.voteBarrier = StandingCatchingUp, highestTerm
+	if highestTerm > n.state.Term {
+		n.raiseTerm(highestTerm)
+		n.advance()
+	}
+	n.scheduleCampaign()
+	n.sendPings()
+}
+
+// compareWithLeader checks this log against a pong from the leader of the current term.
+func (n *Node) compareWithLeader(pong *consensuspb.Pong) {
+	recovery := &n.recovery
+	if recovery.standing == StandingProbing || !pong.GetLeading() || pong.GetTerm() != n.state.Term || n.snapshotPhase != snapshotIdle {
+		return
+	}
+	if match := (Position{Index: pong.GetMatchIndex(), Term: pong.GetMatchTerm()}); !n.storage.hasEntry(match) {
+		// Within a term, Raft never lowers what it believes a follower holds. A new
+		// term is the only way to make the leader send those entries again.
+		n.logger.Warn("the log lacks acknowledged entries; requesting a new term", "acknowledged_index", match.Index, "last_index", n.last.Index)
+		n.raiseTerm(n.state.Term + 1)
+		return
+	}
+	n.recordMatch(pong.GetTerm(), pong.GetMatchIndex())
+	if recovery.targetTerm != pong.GetTerm() {
+		recovery.targetTerm, recovery.catchUpTarget = pong.GetTerm(), Position{Index: pong.GetLastIndex(), Term: pong.GetLastTerm()}
+	}
+	n.checkCatchUp()
+}
+
+func (n *Node) checkCatchUp() {
+	if n.recovery.standing == StandingCatchingUp && n.recovery.targetTerm != 0 && n.storage.hasEntry(n.recovery.catchUpTarget) {
+		n.activate()
+	}
+}
+
+func (n *Node) activate() {
+	n.logger.Info("replica is active", "term", n.state.Term, "last_index", n.last.Index)
+	n.recovery.standing = StandingActive
+	if n.state.LogLost {
+		n.state.LogLost = false
+		n.queueStateWrite()
+	}
+}
+
+// recordAcknowledgement notes a response that is about to be sent.
+func (n *Node) recordAcknowledgement(response *raftpb.Message) {
+	if response.GetType() == raftpb.MsgAppResp && !response.GetReject() {
+		n.recordMatch(response.GetTerm(), response.GetIndex())
+		n.checkCatchUp()
+	}
+}
+
+func (n *Node) recordMatch(term, index uint64) {
+	if recovery := &n.recovery; term > recovery.matchedTerm || term == recovery.matchedTerm && index > recovery.matchedIndex {
+		recovery.matchedTerm, recovery.matchedIndex = term, index
+	}
+}
+
+// limitHeartbeatCommit lowers a heartbeat's commit index to what is known to match.
+// Raft trusts that index blindly, but the leader derives it from acknowledgements
+// that an earlier incarnation may have sent.
+func (n *Node) limitHeartbeatCommit(heartbeat *raftpb.Message) *raftpb.Message {
+	var limit uint64
+	if heartbeat.GetTerm() == n.recovery.matchedTerm {
+		limit = n.recovery.matchedIndex
+	}
+	if heartbeat.GetCommit() > limit {
+		heartbeat = proto.CloneOf(heartbeat)
+		heartbeat.Commit = new(limit)
+	}
+	return heartbeat
+}
+
+// adoptNewGeneration discards the log if a recovery was forced elsewhere and this
+// server has since been added to the group again.
+func (n *Node) adoptNewGeneration() {
+	isIdle := n.writes.current == nil && len(n.writes.updates) == 0 && len(n.events) == 0 && !n.isLeader()
+	if n.generation == n.newestMembership.GetGeneration() || !isIdle || !isMember(n.newestMembership, n.name) {
+		return
+	}
+	if n.last.Index > 0 || n.state.Term > 0 {
+		n.logger.Warn("discarding the log: the group was recovered by force without this replica", "last_index", n.last.Index)
+	}
+	n.state = &consensuspb.State{LogLost: true}
+	n.storage.reset(nil)
+	n.delivered, n.durableIndex = Position{}, 0
+	n.writes.updates = append(n.writes.updates, logUpdate{
+		records: []wal.Record{{Type: recordReset, Payload: &consensuspb.Base{}}, n.encodeState()},
+	})
+	n.startIncarnation()
+	n.announceLeadership()
+}

@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+)
+
+// snapshotPhase is the progress of an incoming snapshot.
+//
+// The log and the state machine are two stores, and must switch together. The log
+// records the intent, the state machine installs the snapshot atomically, and the log
+// is reset; only then is the snapshot acknowledged. After a crash in between, the
+// state machine's position tells which side of the switch the replica is on.
+type snapshotPhase uint8
+
+const (
+	snapshotIdle       snapshotPhase = iota
+	snapshotAccepted                 // the intent is being written
+	snapshotInstalling               // the state machine is installing; the log waits
+	snapshotInstalled                // the reset is being written
+)
+
+// TakeSnapshotRequests returns the members that need a snapshot. For each, the
+// owner opens one, calls BeginSnapshot, transfers it, and calls FinishSnapshot.
+func (n *Node) TakeSnapshotRequests() []string {
+	requests := n.snapshotRequests
+	n.snapshotRequests = nil
+	return requests
+}
+
+// BeginSnapshot returns the message that describes a snapshot at position. The
+// recipient checks it with AcceptsSnapshot, stages the data, and passes it to Step.
+func (n *Node) BeginSnapshot(to string, position Position) (Message, error) {
+	if !n.isLeader() {
+		return Message{}, ErrNotLeader
+	}
+	membership := n.storage.memberships[n.storage.findMembership(position.Index)]
+	if position.Index < n.storage.base.Index || !n.storage.hasEntry(position) || !isMember(membership, to) {
+		return Message{}, fmt.Errorf("the snapshot at %+v predates the log's base %+v or the membership of %s", position, n.storage.base, to)
+	}
+	data, err := proto.Marshal(membership)
+	return Message{From: n.name, To: to, Header: n.newHeader(), Raft: &raftpb.Message{
+		Type: raftpb.MsgSnap.Enum(),
+		From: new(computeRaftID(n.name)),
+		To:   new(computeRaftID(to)),
+		Term: new(n.state.Term),
+		Snapshot: &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{
+			Index: new(position.Index), Term: new(position.Term), ConfState: encodeConfState(membership),
+		}},
+	}}, err
+}
+
+// FinishSnapshot reports the end of a transfer that TakeSnapshotRequests asked for.
+func (n *Node) FinishSnapshot(to string, isDelivered bool) {
+	status := raft.SnapshotFailure
+	if isDelivered {
+		status = raft.SnapshotFinish
+	}
+	n.raft.ReportSnapshot(computeRaftID(to), status)
+	n.advance()
+}
+
+// GetSnapshotPosition returns the position of the snapshot that the message describes.
+func (m Message) GetSnapshotPosition() Position {
+	metadata := m.Raft.GetSnapshot().GetMetadata()
+	return Position{Index: metadata.GetIndex(), Term: metadata.GetTerm()}
+}
+
+// AcceptsSnapshot reports whether the snapshot that message describes may be staged.
+// Only one may be between AcceptsSnapshot and Step at a time.
+func (n *Node) AcceptsSnapshot(message Message) bool {
+	return message.Raft.GetType() == raftpb.MsgSnap && n.acceptsRaftMessage(message) &&
+		message.Raft.GetTerm() >= n.state.Term && n.snapshotPhase == snapshotIdle
+}
+
+// acceptSnapshot follows Raft, which has replaced its log and membership by snapshot.
+func (n *Node) acceptSnapshot(snapshot *raftpb.Snapshot) *consensuspb.Base {
+	base := &consensuspb.Base{
+		Index:      snapshot.GetMetadata().GetIndex(),
+		Term:       snapshot.GetMetadata().GetTerm(),
+		Membership: &consensuspb.Membership{},
+	}
+	if err := proto.Unmarshal(snapshot.GetData(), base.Membership); err != nil {
+		panic(fmt.Sprintf("snapshot %d has an invalid membership: %v", base.Index, err))
+	}
+	n.snapshotPhase, n.last = snapshotAccepted, getBasePosition(base)
+	n.setMembership(base.Membership)
+	return base
+}
+
+func (n *Node) beginInstall(base *consensuspb.Base) {
+	n.logger.Info("installing a snapshot", "index", base.Index)
+	n.snapshotPhase, n.delivered, n.durableIndex = snapshotInstalling, getBasePosition(base), base.Index
+	n.events = append(n.events, Event{Kind: EventSnapshot, Position: n.delivered})
+}
+
+// ReportSnapshotInstalled answers an EventSnapshot.
+func (n *Node) ReportSnapshotInstalled() {
+	if n.snapshotPhase == snapshotInstalling {
+		n.snapshotPhase = snapshotInstalled
+	}
+}

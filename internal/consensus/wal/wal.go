@@ -1,0 +1,178 @@
+// Package wal is a checksummed, segmented write-ahead log of protobuf records.
+//
+// Each Append writes one frame and syncs it before the next one starts, so a
+// crash can damage only the last frame of the last segment. Open discards such a
+// torn frame. Damage anywhere else is reported as [ErrCorrupt].
+//
+// Nothing is ever overwritten except zeros. After a restart or a failed write the
+// log continues in a new segment, whose header says where the previous one ends.
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+)
+
+// ErrCorrupt marks damage that a crash cannot explain.
+var ErrCorrupt = errors.New("write-ahead log is corrupt")
+
+// A sync that grows the file must also commit file system metadata, which more
+// than doubles its latency. Small frames therefore overwrite zeros that were
+// written ahead of them; large frames amortize that cost by themselves.
+const (
+	zeroFillBytes   = 1 << 20
+	largeFrameBytes = 128 << 10
+)
+
+// Record is one item to append. Its owner defines the types.
+type Record struct {
+	Type    uint8
+	Payload proto.Message
+}
+
+// Location is the address of a record.
+type Location struct {
+	Segment uint64
+	Offset  int64
+	Length  int
+}
+
+// Log is an open write-ahead log. ReadRecord may run concurrently with the other
+// methods, which must not overlap.
+type Log struct {
+	fs           vfs.FS
+	directory    string
+	segmentBytes int64
+
+	firstSegment uint64
+	lastSegment  uint64   // firstSegment-1 if there is none
+	file         vfs.File // nil if the next Append must start a segment
+	length       int64    // valid bytes in lastSegment
+	fileLength   int64    // length and the zeros after it
+	buffer       []byte
+}
+
+// Append writes records atomically and durably. It may be retried after an error.
+func (l *Log) Append(records []Record) ([]Location, error) {
+	if l.file == nil || l.length >= l.segmentBytes {
+		if err := l.startSegment(); err != nil {
+			return nil, fmt.Errorf("start segment %d in %s: %w", l.lastSegment+1, l.directory, err)
+		}
+	}
+	frame, locations, err := encodeFrame(l.buffer, l.lastSegment, l.length, records)
+	if err != nil {
+		return nil, err
+	}
+	end := l.length + int64(len(frame))
+	if end > l.fileLength && len(frame) < largeFrameBytes {
+		frame = append(frame, make([]byte, max(0, min(zeroFillBytes, l.segmentBytes-end)))...)
+	}
+	l.buffer = frame
+	if err := writeAndSync(l.file, frame, l.length); err != nil {
+		// The kernel may have dropped the dirty pages, so this file is not used again.
+		return nil, errors.Join(fmt.Errorf("append to %s: %w", l.getPath(l.lastSegment), err), l.Close())
+	}
+	l.fileLength = max(l.fileLength, l.length+int64(len(frame)))
+	l.length = end
+	return locations, nil
+}
+
+func (l *Log) startSegment() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	sequence := l.lastSegment + 1
+	file, err := l.fs.Create(l.getPath(sequence), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = writeAndSync(file, encodeSegmentHeader(sequence, l.length), 0); err == nil {
+		err = SyncDirectory(l.fs, l.directory)
+	}
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	l.file, l.lastSegment, l.length, l.fileLength = file, sequence, segmentHeaderBytes, segmentHeaderBytes
+	return nil
+}
+
+func writeAndSync(file vfs.File, data []byte, offset int64) error {
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
+}
+
+// RemoveSegmentsBefore deletes the segments below sequence, but never the last one.
+func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
+	for l.firstSegment < min(sequence, l.lastSegment) {
+		if err := l.fs.RemoveAll(l.getPath(l.firstSegment)); err != nil {
+			return err
+		}
+		// One sync for each file, so that a crash leaves no gap in the sequence.
+		if err := SyncDirectory(l.fs, l.directory); err != nil {
+			return err
+		}
+		l.firstSegment++
+	}
+	return nil
+}
+
+// ReadRecord decodes the record at location into payload.
+func (l *Log) ReadRecord(location Location, payload proto.Message) error {
+	file, err := l.fs.Open(l.getPath(location.Segment))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	data := make([]byte, location.Length)
+	if count, err := file.ReadAt(data, location.Offset); count < len(data) {
+		return fmt.Errorf("read record %+v: %w", location, err)
+	}
+	if length, ok := verifyRecord(data); !ok || length != len(data) {
+		return fmt.Errorf("record %+v fails its checksum: %w", location, ErrCorrupt)
+	}
+	return proto.Unmarshal(data[recordHeaderBytes:], payload)
+}
+
+// Close releases the open segment.
+func (l *Log) Close() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+func (l *Log) getPath(sequence uint64) string {
+	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", sequence, segmentSuffix))
+}
+
+// SyncDirectory makes the entries of directory durable.
+func SyncDirectory(fs vfs.FS, directory string) error {
+	file, err := fs.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// CreateDirectory creates directory and its missing parents, durably.
+func CreateDirectory(fs vfs.FS, directory string) error {
+	parent := fs.PathDir(directory)
+	if parent == directory {
+		return nil
+	}
+	if _, err := fs.Stat(parent); err != nil {
+		if err := CreateDirectory(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fs, parent)
+}
