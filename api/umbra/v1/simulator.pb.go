@@ -272,6 +272,87 @@ func (*InjectHealthResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{3}
 }
 
+type ResetModelsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The default is now.
+	StartTime     *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetModelsRequest) Reset() {
+	*x = ResetModelsRequest{}
+	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetModelsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetModelsRequest) ProtoMessage() {}
+
+func (x *ResetModelsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetModelsRequest.ProtoReflect.Descriptor instead.
+func (*ResetModelsRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResetModelsRequest) GetStartTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
+}
+
+type ResetModelsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResetModelsResponse) Reset() {
+	*x = ResetModelsResponse{}
+	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResetModelsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResetModelsResponse) ProtoMessage() {}
+
+func (x *ResetModelsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResetModelsResponse.ProtoReflect.Descriptor instead.
+func (*ResetModelsResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{5}
+}
+
 type ObserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -280,7 +361,7 @@ type ObserveRequest struct {
 
 func (x *ObserveRequest) Reset() {
 	*x = ObserveRequest{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +373,7 @@ func (x *ObserveRequest) String() string {
 func (*ObserveRequest) ProtoMessage() {}
 
 func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[4]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +386,7 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{6}
 }
 
 type ObserveResponse struct {
@@ -320,7 +401,7 @@ type ObserveResponse struct {
 
 func (x *ObserveResponse) Reset() {
 	*x = ObserveResponse{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +413,7 @@ func (x *ObserveResponse) String() string {
 func (*ObserveResponse) ProtoMessage() {}
 
 func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[5]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +426,7 @@ func (x *ObserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObserveResponse.ProtoReflect.Descriptor instead.
 func (*ObserveResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ObserveResponse) GetSamples() []*MeterSample {
@@ -398,7 +479,7 @@ type MeterSample struct {
 
 func (x *MeterSample) Reset() {
 	*x = MeterSample{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +491,7 @@ func (x *MeterSample) String() string {
 func (*MeterSample) ProtoMessage() {}
 
 func (x *MeterSample) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[6]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +504,7 @@ func (x *MeterSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeterSample.ProtoReflect.Descriptor instead.
 func (*MeterSample) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MeterSample) GetTimeUnixNanos() int64 {
@@ -496,7 +577,7 @@ type BackplaneSample struct {
 
 func (x *BackplaneSample) Reset() {
 	*x = BackplaneSample{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +589,7 @@ func (x *BackplaneSample) String() string {
 func (*BackplaneSample) ProtoMessage() {}
 
 func (x *BackplaneSample) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[7]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +602,7 @@ func (x *BackplaneSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackplaneSample.ProtoReflect.Descriptor instead.
 func (*BackplaneSample) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackplaneSample) GetTimeUnixNanos() int64 {
@@ -565,7 +646,7 @@ type PublicationTiming struct {
 
 func (x *PublicationTiming) Reset() {
 	*x = PublicationTiming{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +658,7 @@ func (x *PublicationTiming) String() string {
 func (*PublicationTiming) ProtoMessage() {}
 
 func (x *PublicationTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[8]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +671,7 @@ func (x *PublicationTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationTiming.ProtoReflect.Descriptor instead.
 func (*PublicationTiming) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PublicationTiming) GetSendUnixNanos() int64 {
@@ -625,7 +706,7 @@ type PublishedLimit struct {
 
 func (x *PublishedLimit) Reset() {
 	*x = PublishedLimit{}
-	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +718,7 @@ func (x *PublishedLimit) String() string {
 func (*PublishedLimit) ProtoMessage() {}
 
 func (x *PublishedLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_simulator_proto_msgTypes[9]
+	mi := &file_umbra_v1_simulator_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +731,7 @@ func (x *PublishedLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishedLimit.ProtoReflect.Descriptor instead.
 func (*PublishedLimit) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PublishedLimit) GetCell() string {
@@ -702,7 +783,11 @@ const file_umbra_v1_simulator_proto_rawDesc = "" +
 	"\x13InjectHealthRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bdegraded\x18\x02 \x01(\bR\bdegraded\"\x16\n" +
-	"\x14InjectHealthResponse\"\x10\n" +
+	"\x14InjectHealthResponse\"O\n" +
+	"\x12ResetModelsRequest\x129\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x15\n" +
+	"\x13ResetModelsResponse\"\x10\n" +
 	"\x0eObserveRequest\"\xef\x01\n" +
 	"\x0fObserveResponse\x12/\n" +
 	"\asamples\x18\x01 \x03(\v2\x15.umbra.v1.MeterSampleR\asamples\x127\n" +
@@ -734,10 +819,11 @@ const file_umbra_v1_simulator_proto_rawDesc = "" +
 	"\x0ePublishedLimit\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
-	"\x15heat_limit_milliwatts\x18\x03 \x01(\x03R\x13heatLimitMilliwatts2\xef\x01\n" +
+	"\x15heat_limit_milliwatts\x18\x03 \x01(\x03R\x13heatLimitMilliwatts2\xbb\x02\n" +
 	"\x10SimulatorService\x12J\n" +
 	"\vInjectLimit\x12\x1c.umbra.v1.InjectLimitRequest\x1a\x1d.umbra.v1.InjectLimitResponse\x12M\n" +
-	"\fInjectHealth\x12\x1d.umbra.v1.InjectHealthRequest\x1a\x1e.umbra.v1.InjectHealthResponse\x12@\n" +
+	"\fInjectHealth\x12\x1d.umbra.v1.InjectHealthRequest\x1a\x1e.umbra.v1.InjectHealthResponse\x12J\n" +
+	"\vResetModels\x12\x1c.umbra.v1.ResetModelsRequest\x1a\x1d.umbra.v1.ResetModelsResponse\x12@\n" +
 	"\aObserve\x12\x18.umbra.v1.ObserveRequest\x1a\x19.umbra.v1.ObserveResponse0\x01B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
@@ -752,43 +838,48 @@ func file_umbra_v1_simulator_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_simulator_proto_rawDescData
 }
 
-var file_umbra_v1_simulator_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_umbra_v1_simulator_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_umbra_v1_simulator_proto_goTypes = []any{
 	(*InjectLimitRequest)(nil),    // 0: umbra.v1.InjectLimitRequest
 	(*InjectLimitResponse)(nil),   // 1: umbra.v1.InjectLimitResponse
 	(*InjectHealthRequest)(nil),   // 2: umbra.v1.InjectHealthRequest
 	(*InjectHealthResponse)(nil),  // 3: umbra.v1.InjectHealthResponse
-	(*ObserveRequest)(nil),        // 4: umbra.v1.ObserveRequest
-	(*ObserveResponse)(nil),       // 5: umbra.v1.ObserveResponse
-	(*MeterSample)(nil),           // 6: umbra.v1.MeterSample
-	(*BackplaneSample)(nil),       // 7: umbra.v1.BackplaneSample
-	(*PublicationTiming)(nil),     // 8: umbra.v1.PublicationTiming
-	(*PublishedLimit)(nil),        // 9: umbra.v1.PublishedLimit
-	(*durationpb.Duration)(nil),   // 10: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
-	(*JobEvent)(nil),              // 12: umbra.v1.JobEvent
+	(*ResetModelsRequest)(nil),    // 4: umbra.v1.ResetModelsRequest
+	(*ResetModelsResponse)(nil),   // 5: umbra.v1.ResetModelsResponse
+	(*ObserveRequest)(nil),        // 6: umbra.v1.ObserveRequest
+	(*ObserveResponse)(nil),       // 7: umbra.v1.ObserveResponse
+	(*MeterSample)(nil),           // 8: umbra.v1.MeterSample
+	(*BackplaneSample)(nil),       // 9: umbra.v1.BackplaneSample
+	(*PublicationTiming)(nil),     // 10: umbra.v1.PublicationTiming
+	(*PublishedLimit)(nil),        // 11: umbra.v1.PublishedLimit
+	(*durationpb.Duration)(nil),   // 12: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*JobEvent)(nil),              // 14: umbra.v1.JobEvent
 }
 var file_umbra_v1_simulator_proto_depIdxs = []int32{
-	10, // 0: umbra.v1.InjectLimitRequest.ramp:type_name -> google.protobuf.Duration
-	10, // 1: umbra.v1.InjectLimitRequest.notice:type_name -> google.protobuf.Duration
-	11, // 2: umbra.v1.InjectLimitRequest.start_time:type_name -> google.protobuf.Timestamp
-	11, // 3: umbra.v1.InjectLimitResponse.start_time:type_name -> google.protobuf.Timestamp
-	6,  // 4: umbra.v1.ObserveResponse.samples:type_name -> umbra.v1.MeterSample
-	7,  // 5: umbra.v1.ObserveResponse.transfers:type_name -> umbra.v1.BackplaneSample
-	8,  // 6: umbra.v1.ObserveResponse.publications:type_name -> umbra.v1.PublicationTiming
-	12, // 7: umbra.v1.ObserveResponse.job_events:type_name -> umbra.v1.JobEvent
-	9,  // 8: umbra.v1.PublicationTiming.limits:type_name -> umbra.v1.PublishedLimit
-	0,  // 9: umbra.v1.SimulatorService.InjectLimit:input_type -> umbra.v1.InjectLimitRequest
-	2,  // 10: umbra.v1.SimulatorService.InjectHealth:input_type -> umbra.v1.InjectHealthRequest
-	4,  // 11: umbra.v1.SimulatorService.Observe:input_type -> umbra.v1.ObserveRequest
-	1,  // 12: umbra.v1.SimulatorService.InjectLimit:output_type -> umbra.v1.InjectLimitResponse
-	3,  // 13: umbra.v1.SimulatorService.InjectHealth:output_type -> umbra.v1.InjectHealthResponse
-	5,  // 14: umbra.v1.SimulatorService.Observe:output_type -> umbra.v1.ObserveResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 0: umbra.v1.InjectLimitRequest.ramp:type_name -> google.protobuf.Duration
+	12, // 1: umbra.v1.InjectLimitRequest.notice:type_name -> google.protobuf.Duration
+	13, // 2: umbra.v1.InjectLimitRequest.start_time:type_name -> google.protobuf.Timestamp
+	13, // 3: umbra.v1.InjectLimitResponse.start_time:type_name -> google.protobuf.Timestamp
+	13, // 4: umbra.v1.ResetModelsRequest.start_time:type_name -> google.protobuf.Timestamp
+	8,  // 5: umbra.v1.ObserveResponse.samples:type_name -> umbra.v1.MeterSample
+	9,  // 6: umbra.v1.ObserveResponse.transfers:type_name -> umbra.v1.BackplaneSample
+	10, // 7: umbra.v1.ObserveResponse.publications:type_name -> umbra.v1.PublicationTiming
+	14, // 8: umbra.v1.ObserveResponse.job_events:type_name -> umbra.v1.JobEvent
+	11, // 9: umbra.v1.PublicationTiming.limits:type_name -> umbra.v1.PublishedLimit
+	0,  // 10: umbra.v1.SimulatorService.InjectLimit:input_type -> umbra.v1.InjectLimitRequest
+	2,  // 11: umbra.v1.SimulatorService.InjectHealth:input_type -> umbra.v1.InjectHealthRequest
+	4,  // 12: umbra.v1.SimulatorService.ResetModels:input_type -> umbra.v1.ResetModelsRequest
+	6,  // 13: umbra.v1.SimulatorService.Observe:input_type -> umbra.v1.ObserveRequest
+	1,  // 14: umbra.v1.SimulatorService.InjectLimit:output_type -> umbra.v1.InjectLimitResponse
+	3,  // 15: umbra.v1.SimulatorService.InjectHealth:output_type -> umbra.v1.InjectHealthResponse
+	5,  // 16: umbra.v1.SimulatorService.ResetModels:output_type -> umbra.v1.ResetModelsResponse
+	7,  // 17: umbra.v1.SimulatorService.Observe:output_type -> umbra.v1.ObserveResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_simulator_proto_init() }
@@ -804,7 +895,7 @@ func file_umbra_v1_simulator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_simulator_proto_rawDesc), len(file_umbra_v1_simulator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	SimulatorService_InjectLimit_FullMethodName  = "/umbra.v1.SimulatorService/InjectLimit"
 	SimulatorService_InjectHealth_FullMethodName = "/umbra.v1.SimulatorService/InjectHealth"
+	SimulatorService_ResetModels_FullMethodName  = "/umbra.v1.SimulatorService/ResetModels"
 	SimulatorService_Observe_FullMethodName      = "/umbra.v1.SimulatorService/Observe"
 )
 
@@ -35,6 +36,9 @@ type SimulatorServiceClient interface {
 	InjectLimit(ctx context.Context, in *InjectLimitRequest, opts ...grpc.CallOption) (*InjectLimitResponse, error)
 	// InjectHealth makes a cell report that it is failing, or healthy again.
 	InjectHealth(ctx context.Context, in *InjectHealthRequest, opts ...grpc.CallOption) (*InjectHealthResponse, error)
+	// ResetModels discards the injected changes and sets the time at which the
+	// orbits are at their start time. A scenario run begins with it.
+	ResetModels(ctx context.Context, in *ResetModelsRequest, opts ...grpc.CallOption) (*ResetModelsResponse, error)
 	// Observe streams what the hardware does. The first responses hold a sample
 	// of every cell. An observer that falls too far behind gets
 	// RESOURCE_EXHAUSTED, never a stream with a gap.
@@ -63,6 +67,16 @@ func (c *simulatorServiceClient) InjectHealth(ctx context.Context, in *InjectHea
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InjectHealthResponse)
 	err := c.cc.Invoke(ctx, SimulatorService_InjectHealth_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *simulatorServiceClient) ResetModels(ctx context.Context, in *ResetModelsRequest, opts ...grpc.CallOption) (*ResetModelsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResetModelsResponse)
+	err := c.cc.Invoke(ctx, SimulatorService_ResetModels_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +113,9 @@ type SimulatorServiceServer interface {
 	InjectLimit(context.Context, *InjectLimitRequest) (*InjectLimitResponse, error)
 	// InjectHealth makes a cell report that it is failing, or healthy again.
 	InjectHealth(context.Context, *InjectHealthRequest) (*InjectHealthResponse, error)
+	// ResetModels discards the injected changes and sets the time at which the
+	// orbits are at their start time. A scenario run begins with it.
+	ResetModels(context.Context, *ResetModelsRequest) (*ResetModelsResponse, error)
 	// Observe streams what the hardware does. The first responses hold a sample
 	// of every cell. An observer that falls too far behind gets
 	// RESOURCE_EXHAUSTED, never a stream with a gap.
@@ -118,6 +135,9 @@ func (UnimplementedSimulatorServiceServer) InjectLimit(context.Context, *InjectL
 }
 func (UnimplementedSimulatorServiceServer) InjectHealth(context.Context, *InjectHealthRequest) (*InjectHealthResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InjectHealth not implemented")
+}
+func (UnimplementedSimulatorServiceServer) ResetModels(context.Context, *ResetModelsRequest) (*ResetModelsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ResetModels not implemented")
 }
 func (UnimplementedSimulatorServiceServer) Observe(*ObserveRequest, grpc.ServerStreamingServer[ObserveResponse]) error {
 	return status.Error(codes.Unimplemented, "method Observe not implemented")
@@ -179,6 +199,24 @@ func _SimulatorService_InjectHealth_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _SimulatorService_ResetModels_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResetModelsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SimulatorServiceServer).ResetModels(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: SimulatorService_ResetModels_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SimulatorServiceServer).ResetModels(ctx, req.(*ResetModelsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _SimulatorService_Observe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ObserveRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -204,6 +242,10 @@ var SimulatorService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InjectHealth",
 			Handler:    _SimulatorService_InjectHealth_Handler,
+		},
+		{
+			MethodName: "ResetModels",
+			Handler:    _SimulatorService_ResetModels_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

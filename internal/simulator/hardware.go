@@ -1,0 +1,143 @@
+package simulator
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+type hardwareService struct {
+	umbrav1.UnimplementedHardwareServiceServer
+	simulator *Simulator
+}
+
+// session is one Sense stream. Simulator.mutex guards it. When two sessions
+// attach the same cell, the later one takes it over.
+type session struct {
+	cellIndexByName map[string]int
+	changedCells    map[int]struct{}
+	changed         signal
+}
+
+func (s *session) queueReading(cellIndex int) {
+	s.changedCells[cellIndex] = struct{}{}
+	s.changed.notify()
+}
+
+func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequest, umbrav1.SenseResponse]) error {
+	s := h.simulator
+	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: newSignal()}
+	defer s.closeSession(session)
+	receiveError := make(chan error, 1)
+	go func() {
+		for {
+			request, err := stream.Recv()
+			if err == nil {
+				err = s.applySenseRequest(stream.Context(), session, request)
+			}
+			if err != nil {
+				receiveError <- err
+				return
+			}
+		}
+	}()
+	for backplaneAddress := s.config.BackplaneAddress; ; backplaneAddress = "" {
+		var err error
+		select {
+		case err = <-receiveError:
+		case <-session.changed:
+			if stream.Send(&umbrav1.SenseResponse{Readings: s.takeReadings(session), BackplaneAddress: backplaneAddress}) != nil {
+				err = <-receiveError // Job events that arrived before the stream broke are still relayed.
+			}
+		}
+		if err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Simulator) takeReadings(session *session) []*umbrav1.CellReading {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	fleet := &s.config.Fleet
+	readings := make([]*umbrav1.CellReading, 0, len(session.changedCells))
+	for cellIndex := range session.changedCells {
+		cell := &s.cells[cellIndex]
+		readings = append(readings, &umbrav1.CellReading{
+			Cell: cell.name, PowerLimitMilliwatts: cell.limits.PowerMilliwatts, HeatLimitMilliwatts: cell.limits.HeatMilliwatts,
+			SafetyPowerMilliwatts: scenario.ToMilliwatts(fleet.SafetyPowerWatts), SafetyHeatMilliwatts: scenario.ToMilliwatts(fleet.SafetyHeatWatts),
+			BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatMilliwatts: scenario.ToMilliwatts(fleet.TransferHeatWatts),
+		})
+	}
+	clear(session.changedCells)
+	return readings
+}
+
+func (s *Simulator) applySenseRequest(ctx context.Context, session *session, request *umbrav1.SenseRequest) error {
+	attachedIndexes := make([]int, len(request.Attachments))
+	for i, attachment := range request.Attachments {
+		if err := s.config.AuthorizeCell(ctx, attachment.Cell); err != nil {
+			return err
+		}
+		var err error
+		if attachedIndexes[i], err = s.config.Fleet.ParseCellName(attachment.Cell); err != nil {
+			return status.Errorf(codes.InvalidArgument, "attachments[%d].cell: %v", i, err)
+		}
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for i, cellIndex := range attachedIndexes {
+		session.cellIndexByName[s.cells[cellIndex].name] = cellIndex
+		session.queueReading(cellIndex)
+		s.setSession(cellIndex, session, request.Attachments[i].TransferAddress, now)
+	}
+	for _, draw := range request.Draws {
+		cellIndex, ok := session.cellIndexByName[draw.Cell]
+		if !ok {
+			return status.Errorf(codes.InvalidArgument, "draws: cell %q is not attached to this stream", draw.Cell)
+		}
+		cell := &s.cells[cellIndex]
+		if cell.session == session && (cell.jobPowerMilliwatts != draw.JobPowerMilliwatts || cell.jobHeatMilliwatts != draw.JobHeatMilliwatts) {
+			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = draw.JobPowerMilliwatts, draw.JobHeatMilliwatts
+			s.recordSample(cell, now)
+		}
+	}
+	for _, event := range request.JobEvents {
+		if _, ok := session.cellIndexByName[event.Cell]; !ok {
+			return status.Errorf(codes.InvalidArgument, "job_events: cell %q is not attached to this stream", event.Cell)
+		}
+		s.broadcast(1+len(event.Outputs), func(response *umbrav1.ObserveResponse) { response.JobEvents = append(response.JobEvents, event) })
+	}
+	return nil
+}
+
+func (s *Simulator) closeSession(session *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for _, cellIndex := range session.cellIndexByName {
+		if s.cells[cellIndex].session == session {
+			s.setSession(cellIndex, nil, "", now)
+		}
+	}
+}
+
+func (s *Simulator) setSession(cellIndex int, session *session, transferAddress string, now time.Time) {
+	cell := &s.cells[cellIndex]
+	if cell.session != session {
+		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = 0, 0
+	}
+	cell.session, cell.transferAddress = session, transferAddress
+	s.recordSample(cell, now)
+}

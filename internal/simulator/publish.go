@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+const (
+	maxPublicationCells     = 128
+	maxPublicationsInFlight = 64
+	// The timeout of a publication doubles after each failure in a row. The first
+	// value is short enough to leave a silent leader within the 2 s target, and
+	// the last to publish within 5 s of a quorum's return.
+	minPublishTimeout = time.Second
+	maxPublishTimeout = 4 * time.Second
+	publishRetryDelay = 50 * time.Millisecond
+)
+
+// publication is the state of some cells at one time. One that fails is not
+// resent as it was: its cells are queued again, so a retry carries their newest
+// state, and an outage of any length leaves at most one entry for each cell.
+type publication struct {
+	request     *umbrav1.PublishTelemetryRequest
+	cellIndexes []int
+	changeTimes []time.Time
+}
+
+func (s *Simulator) queuePublication(cellIndex int, changeTime time.Time) {
+	cell := &s.cells[cellIndex]
+	if cell.changeTime.IsZero() {
+		s.publishQueue = append(s.publishQueue, cellIndex)
+		s.cellsQueued.notify()
+	}
+	if cell.changeTime.IsZero() || changeTime.Before(cell.changeTime) {
+		cell.changeTime = changeTime
+	}
+}
+
+func (s *Simulator) runPublisher(ctx context.Context) {
+	var (
+		group    sync.WaitGroup
+		timeout  atomic.Int64
+		warnings = rate.Sometimes{Interval: 10 * time.Second}
+	)
+	timeout.Store(int64(minPublishTimeout))
+	for range maxPublicationsInFlight {
+		group.Go(func() {
+			for {
+				select {
+				case <-ctx.Done():
+					return
+				case <-s.cellsQueued:
+				}
+				attemptTimeout := time.Duration(timeout.Load())
+				isTimeout, err := s.publish(ctx, attemptTimeout)
+				if err == nil {
+					timeout.Store(int64(minPublishTimeout))
+				} else if ctx.Err() == nil {
+					warnings.Do(func() { s.config.Logger.Warn("retrying a telemetry publication", "error", err) })
+				}
+				if isTimeout {
+					timeout.Store(int64(min(2*attemptTimeout, maxPublishTimeout)))
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// publish sends the cells at the head of the queue once.
+func (s *Simulator) publish(ctx context.Context, timeout time.Duration) (isTimeout bool, err error) {
+	publication := s.takePublication()
+	if len(publication.cellIndexes) == 0 {
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if _, err = s.config.Telemetry.PublishTelemetry(ctx, publication.request); err == nil {
+		s.recordCommit(publication, time.Now())
+		return false, nil
+	}
+	time.Sleep(publishRetryDelay)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i, cellIndex := range publication.cellIndexes {
+		s.queuePublication(cellIndex, publication.changeTimes[i])
+	}
+	return ctx.Err() != nil, err
+}
+
+func (s *Simulator) takePublication() publication {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now, cellCount := time.Now(), min(len(s.publishQueue), maxPublicationCells)
+	s.sequence++
+	taken := publication{
+		request:     &umbrav1.PublishTelemetryRequest{Incarnation: s.incarnation, Sequence: s.sequence, ValidUntil: timestamppb.New(now.Add(s.config.Validity))},
+		cellIndexes: s.publishQueue[:cellCount],
+	}
+	if s.publishQueue = s.publishQueue[cellCount:]; len(s.publishQueue) > 0 {
+		s.cellsQueued.notify()
+	}
+	var forecast []scenario.Step
+	for i, cellIndex := range taken.cellIndexes {
+		if i == 0 || !s.model.HaveEqualLimits(cellIndex, taken.cellIndexes[i-1]) {
+			forecast = s.model.GetForecast(cellIndex, now.Sub(s.startTime))
+		}
+		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, forecast))
+		taken.changeTimes = append(taken.changeTimes, s.cells[cellIndex].changeTime)
+		s.cells[cellIndex].changeTime = time.Time{}
+	}
+	return taken
+}
+
+func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbrav1.CellTelemetry {
+	fleet, cell := &s.config.Fleet, &s.cells[cellIndex]
+	telemetry := &umbrav1.CellTelemetry{
+		Cell: cell.name, Platform: scenario.FormatPlatformName(cellIndex / fleet.CellsPerPlatform),
+		SafetyPowerWatts: fleet.SafetyPowerWatts, SafetyHeatWatts: fleet.SafetyHeatWatts,
+		RatedPowerWatts: fleet.CellPowerWatts, RatedHeatWatts: fleet.CellHeatWatts,
+		BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatWatts: fleet.TransferHeatWatts,
+		Degraded: cell.isDegraded, InEclipse: cell.isInShadow,
+	}
+	for i, step := range forecast {
+		limits := cell.thermal.derate(step.Limits)
+		powerWatts, heatWatts := float64(limits.PowerMilliwatts)/1000, float64(limits.HeatMilliwatts)/1000
+		telemetry.RatedPowerWatts, telemetry.RatedHeatWatts = max(telemetry.RatedPowerWatts, powerWatts), max(telemetry.RatedHeatWatts, heatWatts)
+		if i == 0 {
+			telemetry.PowerLimitWatts, telemetry.HeatLimitWatts = powerWatts, heatWatts
+			continue
+		}
+		telemetry.Forecast = append(telemetry.Forecast,
+			&umbrav1.ForecastStep{Start: timestamppb.New(s.startTime.Add(step.Start)), PowerLimitWatts: powerWatts, HeatLimitWatts: heatWatts})
+	}
+	return telemetry
+}
+
+func (s *Simulator) recordCommit(committed publication, commitTime time.Time) {
+	timing := &umbrav1.PublicationTiming{SendUnixNanos: commitTime.UnixNano(), CommitUnixNanos: commitTime.UnixNano()}
+	for i, telemetry := range committed.request.Cells {
+		timing.SendUnixNanos = min(timing.SendUnixNanos, committed.changeTimes[i].UnixNano())
+		timing.Limits = append(timing.Limits, &umbrav1.PublishedLimit{
+			Cell:                 telemetry.Cell,
+			PowerLimitMilliwatts: scenario.ToMilliwatts(telemetry.PowerLimitWatts), HeatLimitMilliwatts: scenario.ToMilliwatts(telemetry.HeatLimitWatts),
+		})
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.broadcast(len(timing.Limits), func(response *umbrav1.ObserveResponse) { response.Publications = append(response.Publications, timing) })
+}

@@ -1,0 +1,242 @@
+// Package simulator stands in for platform hardware. It computes each cell's
+// limits from orbits, heat and injected changes, lets agents sense them,
+// publishes them through the public telemetry API, relays transfers over
+// rate-capped backplanes, and meters draw, heat and bytes.
+package simulator
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/backplane"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+const (
+	// rampInterval is how often a sensor reports a limit that is ramping.
+	rampInterval = 500 * time.Millisecond
+	// DefaultValidity outlasts a lost quorum of a few minutes, and at 64,000
+	// cells costs 640 refreshed cells a second.
+	DefaultValidity = 5 * time.Minute
+)
+
+// Config holds what a Simulator needs.
+type Config struct {
+	Fleet scenario.Fleet
+	// DataDirectory keeps the start time and the injected changes across restarts.
+	DataDirectory string
+	Telemetry     umbrav1.TelemetryServiceClient
+	// Validity is how long a publication holds. It is refreshed after a third of that. Zero selects DefaultValidity.
+	Validity time.Duration
+	// BackplaneAddress is where agents reach the listener that is passed to Run.
+	BackplaneAddress string
+	// AuthorizeCell and AuthorizeOperator return a gRPC status error unless the
+	// caller may act for the cell, or as an operator.
+	AuthorizeCell     func(ctx context.Context, cell string) error
+	AuthorizeOperator func(ctx context.Context) error
+	Logger            *slog.Logger
+}
+
+// Simulator is the hardware of one fleet. Times of type time.Duration are offsets from startTime.
+type Simulator struct {
+	config      Config
+	incarnation uint64
+	// journalMutex orders the injected changes in the journal as in the model. It precedes mutex.
+	journalMutex sync.Mutex
+	journal      *journal
+	modelChanged signal
+	cellsQueued  signal
+
+	mutex     sync.Mutex
+	startTime time.Time
+	model     *scenario.LimitModel
+	cells     []cell
+	platforms []platform
+	transfers transferMeter
+	observers map[*observer]struct{}
+	// publishQueue holds the cells whose changeTime is set.
+	publishQueue []int
+	sequence     uint64
+}
+
+type platform struct {
+	// wakeTime is the earliest time at which something about the platform changes by itself.
+	wakeTime    time.Duration
+	refreshTime time.Duration
+}
+
+type cell struct {
+	name       string
+	limits     scenario.Limits
+	isInShadow bool
+	isDegraded bool
+	thermal    thermalState
+	// forecastTime is when the published forecast goes out of date.
+	forecastTime time.Duration
+	// changeTime is when the oldest unpublished change happened, or zero if there is none.
+	changeTime time.Time
+
+	session                *session // Nil without an agent.
+	transferAddress        string
+	jobPowerMilliwatts     int64
+	jobHeatMilliwatts      int64
+	transferHeatMilliwatts int64
+}
+
+// signal wakes one goroutine, and coalesces the wake-ups that it has not seen yet.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// New returns a simulator that resumes from config.DataDirectory.
+func New(config Config) (*Simulator, error) {
+	config.Validity = cmp.Or(config.Validity, DefaultValidity)
+	model, err := scenario.NewLimitModel(config.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	s := &Simulator{
+		config: config, modelChanged: newSignal(), cellsQueued: newSignal(), observers: map[*observer]struct{}{},
+		cells: make([]cell, config.Fleet.CountCells()), platforms: make([]platform, config.Fleet.Platforms),
+		transfers: newTransferMeter(),
+	}
+	for cellIndex := range s.cells {
+		s.cells[cellIndex].name = config.Fleet.FormatCellName(cellIndex)
+	}
+	journal, header, records, err := openJournal(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s.journal, s.incarnation = journal, header.Incarnation
+	s.resetModels(model, header.StartTime)
+	for _, record := range records {
+		if err := s.applyRecord(record); err != nil {
+			config.Logger.Warn("ignoring an injected change that does not apply to this fleet", "error", err)
+		}
+	}
+	s.advance(time.Now())
+	return s, nil
+}
+
+// RegisterServices registers the HardwareService and the SimulatorService.
+func (s *Simulator) RegisterServices(server grpc.ServiceRegistrar) {
+	umbrav1.RegisterHardwareServiceServer(server, hardwareService{simulator: s})
+	umbrav1.RegisterSimulatorServiceServer(server, controlService{simulator: s})
+}
+
+// Run runs the models, the publisher and the backplanes until ctx ends.
+func (s *Simulator) Run(ctx context.Context, backplaneListener net.Listener) {
+	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond)
+	var group sync.WaitGroup
+	group.Go(func() { proxy.Serve(ctx, backplaneListener) })
+	group.Go(func() { s.runPublisher(ctx) })
+	group.Go(func() { s.runPeriodically(ctx, meterInterval, s.meterTransfers) })
+	if s.config.Fleet.Orbits != nil {
+		group.Go(func() { s.runPeriodically(ctx, thermalInterval, s.updateThermalStates) })
+	}
+	s.runLimitModel(ctx)
+	group.Wait()
+}
+
+func (s *Simulator) runPeriodically(ctx context.Context, interval time.Duration, update func(now time.Time, elapsed time.Duration)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for previous := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		s.mutex.Lock()
+		now := time.Now()
+		update(now, now.Sub(previous))
+		s.mutex.Unlock()
+		previous = now
+	}
+}
+
+func (s *Simulator) runLimitModel(ctx context.Context) {
+	for {
+		s.mutex.Lock()
+		wakeTime := s.advance(time.Now())
+		s.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.modelChanged:
+		case <-time.After(time.Until(wakeTime)):
+		}
+	}
+}
+
+// resetModels makes model current, with every cell healthy and due for sampling and publication.
+func (s *Simulator) resetModels(model *scenario.LimitModel, startTime time.Time) {
+	s.model, s.startTime = model, startTime
+	// Refreshes are staggered, so that they are a steady trickle.
+	elapsed, refreshInterval := time.Since(startTime), s.config.Validity/3
+	for i := range s.platforms {
+		s.platforms[i].refreshTime = elapsed + refreshInterval - refreshInterval/time.Duration(2*len(s.platforms))*time.Duration(i)
+	}
+	for cellIndex := range s.cells {
+		s.cells[cellIndex].isDegraded, s.cells[cellIndex].thermal = false, thermalState{}
+		s.invalidateForecast(cellIndex)
+	}
+}
+
+// invalidateForecast makes the next advance sample and publish a cell.
+func (s *Simulator) invalidateForecast(cellIndex int) {
+	s.cells[cellIndex].forecastTime = -scenario.Never
+	s.platforms[cellIndex/s.config.Fleet.CellsPerPlatform].wakeTime = -scenario.Never
+	s.modelChanged.notify()
+}
+
+// advance brings every platform that is due up to now, and returns when the next one is due.
+func (s *Simulator) advance(now time.Time) time.Time {
+	elapsed, wakeTime := now.Sub(s.startTime), scenario.Never
+	for platformIndex := range s.platforms {
+		if s.platforms[platformIndex].wakeTime <= elapsed {
+			s.advancePlatform(platformIndex, now)
+		}
+		wakeTime = min(wakeTime, s.platforms[platformIndex].wakeTime)
+	}
+	return s.startTime.Add(wakeTime)
+}
+
+func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {
+	platform, elapsed, cellCount := &s.platforms[platformIndex], now.Sub(s.startTime), s.config.Fleet.CellsPerPlatform
+	isRefreshDue := platform.refreshTime <= elapsed
+	if isRefreshDue {
+		platform.refreshTime = elapsed + s.config.Validity/3
+	}
+	platform.wakeTime = platform.refreshTime
+	for cellIndex := platformIndex * cellCount; cellIndex < (platformIndex+1)*cellCount; cellIndex++ {
+		cell := &s.cells[cellIndex]
+		isInShadow := s.model.IsInShadow(cellIndex, elapsed)
+		if isRefreshDue || cell.forecastTime <= elapsed || isInShadow != cell.isInShadow {
+			cell.isInShadow, cell.forecastTime = isInShadow, s.model.GetNextForecastTime(cellIndex, elapsed)
+			s.queuePublication(cellIndex, now)
+		}
+		if limits := cell.thermal.derate(s.model.GetLimits(cellIndex, elapsed)); limits != cell.limits {
+			cell.limits = limits
+			if cell.session != nil {
+				cell.session.queueReading(cellIndex)
+			}
+			s.recordSample(cell, now)
+		}
+		platform.wakeTime = min(platform.wakeTime, cell.forecastTime, s.model.GetNextChangeTime(cellIndex, elapsed, rampInterval))
+	}
+}
