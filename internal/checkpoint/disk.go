@@ -62,6 +62,13 @@ func classifyReadError(err error) error {
 	return err
 }
 
+func classifyMissingFile(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrNotFound
+	}
+	return err
+}
+
 // RemoveTree is [os.RemoveAll] for a tree that a job has written, whose
 // directories may deny their owner access.
 func RemoveTree(path string) error {

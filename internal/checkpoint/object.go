@@ -28,6 +28,8 @@ type object struct {
 
 	// versionMutex serializes changes to version files.
 	versionMutex sync.Mutex
+	// uploadMutex serializes access to the staged upload.
+	uploadMutex sync.Mutex
 
 	mutex          sync.Mutex
 	index          map[Digest]location // nil until loadIndex succeeds

@@ -4,73 +4,96 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"io/fs"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// FileInfo describes one entry of a tree. A hard link appears as a regular file.
+// FileInfo describes a regular file of a tree.
 type FileInfo struct {
 	// Path is relative to the tree's root.
 	Path string
-	Mode fs.FileMode
 	Size int64
-	// LinkTarget is the content of a symlink.
-	LinkTarget string
 }
 
-// ListFiles returns the entries of a tree, each directory before its children.
-// An absent tree has none.
+// ListFiles returns the regular files of a tree. An absent tree has none.
 func (s *Store) ListFiles(id ObjectID, version Version, kind TreeKind) ([]FileInfo, error) {
-	stored, err := s.readRecord(id, version)
+	tree, err := s.openTree(id, version, kind)
 	if err != nil {
 		return nil, err
 	}
-	entries := indexEntries(stored.manifests[kind])
-	files := make([]FileInfo, 0, len(entries))
-	for _, entry := range stored.manifests[kind].GetEntries() {
-		resolved := resolveHardLink(entries, entry)
-		files = append(files, FileInfo{
-			Path: string(entry.Path), Mode: convertMode(resolved), Size: resolved.Size, LinkTarget: string(resolved.Target),
-		})
-	}
-	return files, nil
-}
-
-func resolveHardLink(entries map[string]*pb.Entry, entry *pb.Entry) *pb.Entry {
-	if entry.GetKind() == pb.EntryKind_ENTRY_KIND_HARD_LINK {
-		return entries[string(entry.Target)]
-	}
-	return entry
+	defer tree.close()
+	return tree.listFiles()
 }
 
 // ReadFile writes the verified content of a regular file, from offset to its
 // end, to destination. It follows no symlink.
 func (s *Store) ReadFile(ctx context.Context, id ObjectID, version Version, kind TreeKind, path string, offset int64, destination io.Writer) error {
-	o, stored, err := s.openVersion(id, version)
+	tree, err := s.openTree(id, version, kind)
 	if err != nil {
 		return err
 	}
-	defer o.close()
-	entries := indexEntries(stored.manifests[kind])
-	file := resolveHardLink(entries, entries[path])
-	if file == nil || file.Kind != pb.EntryKind_ENTRY_KIND_FILE {
-		return wrapVersionError(id, version, fmt.Errorf("regular file %q: %w", path, ErrNotFound))
+	defer tree.close()
+	return tree.readFile(ctx, path, offset, destination)
+}
+
+// storedTree is an open tree. It stays readable if its version is released.
+type storedTree struct {
+	object   *object
+	manifest *pb.Manifest
+	entries  map[string]*pb.Entry
+	scratch  buffer
+}
+
+func (s *Store) openTree(id ObjectID, version Version, kind TreeKind) (*storedTree, error) {
+	o, stored, err := s.openVersion(id, version)
+	if err != nil {
+		return nil, err
+	}
+	return &storedTree{object: o, manifest: stored.manifests[kind], entries: indexEntries(stored.manifests[kind])}, nil
+}
+
+func (t *storedTree) close() { _ = t.object.close() }
+
+// findFile returns the regular file at path, which may be a hard link, or nil.
+func (t *storedTree) findFile(path string) *pb.Entry {
+	entry := t.entries[path]
+	if entry.GetKind() == pb.EntryKind_ENTRY_KIND_HARD_LINK {
+		return t.entries[string(entry.Target)]
+	}
+	if entry.GetKind() != pb.EntryKind_ENTRY_KIND_FILE {
+		return nil
+	}
+	return entry
+}
+
+func (t *storedTree) listFiles() ([]FileInfo, error) {
+	var files []FileInfo
+	for _, entry := range t.manifest.GetEntries() {
+		if file := t.findFile(string(entry.Path)); file != nil {
+			files = append(files, FileInfo{string(entry.Path), file.Size})
+		}
+	}
+	return files, nil
+}
+
+func (t *storedTree) readFile(ctx context.Context, path string, offset int64, destination io.Writer) (err error) {
+	file := t.findFile(path)
+	if file == nil {
+		return fmt.Errorf("object %d: regular file %q: %w", t.object.id, path, ErrNotFound)
 	}
 	if offset < 0 || offset > file.Size {
 		return fmt.Errorf("read %q: offset=%d is outside its %d bytes", path, offset, file.Size)
 	}
-	chunkSize := stored.manifests[kind].ChunkSize
-	var scratch buffer
+	chunkSize := t.manifest.ChunkSize
 	for offset < file.Size {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
 		c := getChunk(file, chunkSize, offset/chunkSize)
-		data := scratch.resize(c.size)
+		data := t.scratch.resize(c.size)
 		if c.isHole() {
 			clear(data)
-		} else if data, err = o.readChunk(c, &scratch); err != nil {
+		} else if data, err = t.object.readChunk(c, &t.scratch); err != nil {
 			return err
 		}
 		writtenCount, err := destination.Write(data[offset%chunkSize:])

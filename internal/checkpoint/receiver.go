@@ -207,10 +207,15 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 	return group.Wait()
 }
 
+// chooseBatchSize returns the number of bytes to request at once.
+func chooseBatchSize(limiter *Limiter) int {
+	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minChunkSize), maxFrameBytes))
+}
+
 func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk) error {
 	limiter := r.config.ReceiveLimiter
 	for {
-		batch := queue.takeBatch(int(min(max(limiter.getRate()*batchDuration.Seconds(), minChunkSize), maxFrameBytes)))
+		batch := queue.takeBatch(chooseBatchSize(limiter))
 		if len(batch) == 0 {
 			return nil
 		}

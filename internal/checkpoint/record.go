@@ -68,12 +68,13 @@ func newRecord(id ObjectID, version Version, metadata []byte, manifests [treeKin
 	return &record{Snapshot: newSnapshot(header), encoded: encoded, manifests: manifests}, nil
 }
 
+func newTree(header *pb.TreeHeader) Tree {
+	tree := Tree{Bytes: header.GetDataBytes()}
+	copy(tree.Digest[:], header.GetManifestDigest())
+	return tree
+}
+
 func newSnapshot(header *pb.RecordHeader) Snapshot {
-	newTree := func(header *pb.TreeHeader) Tree {
-		tree := Tree{Bytes: header.GetDataBytes()}
-		copy(tree.Digest[:], header.GetManifestDigest())
-		return tree
-	}
 	return Snapshot{
 		Object: ObjectID(header.Object), Version: Version{header.Epoch, header.Sequence},
 		State: newTree(header.State), Result: newTree(header.Result), Metadata: header.Metadata,

@@ -227,22 +227,14 @@ func applyAttributes(root *os.Root, entry *pb.Entry) error {
 	return root.Chmod(name, convertMode(entry))
 }
 
-// convertMode returns the type and the restorable mode bits of entry.
+// convertMode returns the restorable mode bits of entry.
 func convertMode(entry *pb.Entry) fs.FileMode {
 	mode := fs.FileMode(entry.Mode) & fs.ModePerm
 	if entry.Mode&unix.S_ISVTX != 0 {
 		mode |= fs.ModeSticky
 	}
-	switch entry.Kind {
-	case pb.EntryKind_ENTRY_KIND_DIRECTORY:
-		mode |= fs.ModeDir
-		if entry.Mode&unix.S_ISGID != 0 {
-			mode |= fs.ModeSetgid
-		}
-	case pb.EntryKind_ENTRY_KIND_SYMLINK:
-		mode |= fs.ModeSymlink
-	case pb.EntryKind_ENTRY_KIND_FIFO:
-		mode |= fs.ModeNamedPipe
+	if entry.Mode&unix.S_ISGID != 0 && entry.Kind == pb.EntryKind_ENTRY_KIND_DIRECTORY {
+		mode |= fs.ModeSetgid
 	}
 	return mode
 }

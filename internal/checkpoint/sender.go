@@ -2,10 +2,9 @@ package checkpoint
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
@@ -23,13 +22,9 @@ type sender struct {
 	// A hop that forwards while it receives reads awaitedChunks from writer.
 	writer        *writer
 	awaitedChunks map[Digest]bool
+	// readErr is a failure to read the local copy, which no other peer would avoid.
+	readErr atomic.Pointer[error]
 }
-
-// localError is a sender's failure to read its own copy, which no other peer
-// would avoid.
-type localError struct{ error }
-
-func (e localError) Unwrap() error { return e.error }
 
 func (t transfer) newSender(o *object, r *record) *sender {
 	s := &sender{transfer: t, object: o, pieces: map[Digest][]byte{}, offer: &pb.Offer{RecordSize: int64(len(r.encoded))}}
@@ -51,30 +46,23 @@ func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error)
 		if fatalErr != nil {
 			continue
 		}
-		reported, err := s.push(ctx, peer, chain[index+1:])
+		reported, err := s.push(ctx, chain[index:])
 		if err == nil {
-			for offset, receipt := range reported {
-				receipts[index+offset] = Receipt{
-					Peer: chain[index+offset].Name, Incarnation: receipt.Incarnation,
-					BytesReceived: receipt.BytesReceived, Err: decodeFailure(peer.Name, receipt.Failure),
-				}
-			}
+			copy(receipts[index:], reported)
 			break
 		}
 		receipts[index].Err = err
-		if errors.As(err, &localError{}) || ctx.Err() != nil {
+		if s.readErr.Load() != nil || ctx.Err() != nil {
 			fatalErr = err
 		}
 	}
 	return receipts, fatalErr
 }
 
-// push returns the receipts of peer and of each later hop.
-func (s *sender) push(ctx context.Context, peer Peer, laterHops []Peer) ([]*pb.Receipt, error) {
-	hello := s.newHello(pb.Operation_OPERATION_PUSH)
-	for _, hop := range laterHops {
-		hello.Chain = append(hello.Chain, &pb.Peer{Name: hop.Name, Address: hop.Address})
-	}
+// push sends to the first peer of chain, and returns the receipts of all of chain.
+func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
+	peer, hello := chain[0], s.newHello(pb.Operation_OPERATION_PUSH)
+	hello.Chain = encodeChain(chain[1:])
 	main, err := s.dialStream(ctx, peer, hello)
 	if err != nil {
 		return nil, err
@@ -88,14 +76,14 @@ func (s *sender) push(ctx context.Context, peer Peer, laterHops []Peer) ([]*pb.R
 	receipts, err := s.serveRequests(main, func(token string) {
 		extraStreams.Go(func() { s.serveExtraStream(main, peer, token) })
 	})
-	if err == nil && len(receipts) != 1+len(laterHops) {
-		return nil, main.newProtocolError("%d receipts, expected %d", len(receipts), 1+len(laterHops))
+	if err != nil {
+		return nil, err
 	}
-	return receipts, err
+	return main.decodeReceipts(chain, receipts)
 }
 
 // serveExtraStream serves one parallel stream of a push. The receiver reports on
-// the main stream any failure that matters, except this side's own.
+// the main stream any failure that matters.
 func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 	hello := s.newHello(pb.Operation_OPERATION_JOIN)
 	hello.JoinToken = token
@@ -103,9 +91,7 @@ func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 	if err != nil {
 		return
 	}
-	if _, err := s.serveRequests(extra, nil); errors.As(err, &localError{}) {
-		main.cancel(err)
-	}
+	_, _ = s.serveRequests(extra, nil)
 }
 
 // serveRequests answers requests until the receiver sends its outcome, and closes
@@ -114,10 +100,9 @@ func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.Receipt, error) {
 	requests := make(chan []byte, requestWindow)
 	var answering sync.WaitGroup
-	var localErr error
 	answering.Go(func() {
-		if err := s.answerRequests(c, requests); errors.As(err, &localError{}) && c.ctx.Err() == nil {
-			localErr = err
+		if err := s.answerRequests(c, requests); err != nil && c.ctx.Err() == nil {
+			s.readErr.Store(&err)
 			// If this write fails, so does the pending read.
 			_ = c.writeMessage(frameOutcome, &pb.Outcome{Failure: encodeFailure(err)})
 		}
@@ -125,8 +110,8 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 	receipts, err := readRequests(c, requests, addStream)
 	c.close()
 	answering.Wait()
-	if localErr != nil {
-		return nil, localErr
+	if readErr := s.readErr.Load(); err != nil && readErr != nil {
+		return nil, *readErr
 	}
 	return receipts, err
 }
@@ -145,11 +130,13 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 			addedCount++
 			addStream(string(payload))
 		default:
-			return nil, c.newProtocolError("an unexpected frame of type %d and %d bytes", kind, len(payload))
+			return nil, c.explainUnexpectedFrame(kind, payload)
 		}
 	}
 }
 
+// answerRequests returns an error only if it cannot assemble an answer. The
+// stream's reader reports the failures of the connection.
 func (s *sender) answerRequests(c *stream, requests <-chan []byte) error {
 	frame := make([]byte, frameHeaderSize)
 	for {
@@ -163,17 +150,14 @@ func (s *sender) answerRequests(c *stream, requests <-chan []byte) error {
 		for digest := range slices.Chunk(digests, digestSize) {
 			var err error
 			if frame, err = s.appendChunk(c.ctx, frame, Digest(digest)); err != nil {
-				return localError{err}
+				return err
 			}
 			if len(frame) > frameHeaderSize+maxFrameBytes {
-				return localError{fmt.Errorf("request exceeds %d bytes: %w", maxFrameBytes, ErrTooLarge)}
+				return c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
 			}
 		}
-		if err := s.config.SendLimiter.waitWithRank(c.ctx, s.rank, countWireBytes(len(frame))); err != nil {
-			return err
-		}
-		if err := c.writePreparedFrame(frameData, frame); err != nil {
-			return err
+		if s.config.SendLimiter.waitWithRank(c.ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(frameData, frame) != nil {
+			return nil
 		}
 	}
 }

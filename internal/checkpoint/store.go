@@ -3,7 +3,6 @@ package checkpoint
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -140,8 +139,5 @@ func (s *Store) readRecords(id ObjectID) ([]*record, error) {
 func isLost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, ErrCorrupt) }
 
 func wrapVersionError(id ObjectID, version Version, err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		err = ErrNotFound
-	}
-	return fmt.Errorf("object %d version %s: %w", id, version, err)
+	return fmt.Errorf("object %d version %s: %w", id, version, classifyMissingFile(err))
 }

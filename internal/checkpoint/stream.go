@@ -25,6 +25,9 @@ const (
 	frameData                           // sender: the chunks of the oldest unanswered request
 	frameAddStream                      // receiver of a push: a join token
 	frameOutcome                        // either side: an Outcome
+	frameQuery                          // reader: a Query
+	frameUpload                         // uploader: an Upload
+	frameReply                          // cell: a Reply
 	frameHeartbeat                      // either side: empty
 )
 
@@ -130,12 +133,18 @@ func (s *stream) expectFrame(ctx context.Context, expected frameType) ([]byte, e
 	if err != nil || kind == expected {
 		return payload, err
 	}
+	return nil, s.explainUnexpectedFrame(kind, payload)
+}
+
+// explainUnexpectedFrame returns the failure that the frame reports, or else a
+// protocol error.
+func (s *stream) explainUnexpectedFrame(kind frameType, payload []byte) error {
 	if kind == frameOutcome {
 		if _, err := s.decodeOutcome(payload); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return nil, s.newProtocolError("frame type %d, expected %d", kind, expected)
+	return s.newProtocolError("an unexpected frame of type %d and %d bytes", kind, len(payload))
 }
 
 func (s *stream) readMessage(expected frameType, message proto.Message) error {
@@ -191,44 +200,3 @@ func (s *stream) finish(receipts []*pb.Receipt, failure error) {
 		_, _ = io.Copy(io.Discard, s) // any error also means that the peer is done
 	}
 }
-
-func listFailureSentinels() map[pb.FailureCode]error {
-	return map[pb.FailureCode]error{
-		pb.FailureCode_FAILURE_CODE_NOT_FOUND:    ErrNotFound,
-		pb.FailureCode_FAILURE_CODE_CORRUPT:      ErrCorrupt,
-		pb.FailureCode_FAILURE_CODE_DISK_FULL:    ErrDiskFull,
-		pb.FailureCode_FAILURE_CODE_TOO_LARGE:    ErrTooLarge,
-		pb.FailureCode_FAILURE_CODE_CONFLICT:     ErrConflict,
-		pb.FailureCode_FAILURE_CODE_UNAUTHORIZED: ErrUnauthorized,
-		pb.FailureCode_FAILURE_CODE_UNREACHABLE:  ErrUnreachable,
-	}
-}
-
-func encodeFailure(err error) *pb.Failure {
-	if err == nil {
-		return nil
-	}
-	failure := &pb.Failure{Message: []byte(err.Error())}
-	for code, sentinel := range listFailureSentinels() {
-		if errors.Is(err, sentinel) {
-			failure.Code = max(failure.Code, code)
-		}
-	}
-	return failure
-}
-
-func decodeFailure(peerName string, failure *pb.Failure) error {
-	if failure == nil {
-		return nil
-	}
-	return &remoteError{fmt.Sprintf("%s: %s", peerName, failure.Message), listFailureSentinels()[failure.Code]}
-}
-
-// remoteError is an error that a peer has reported.
-type remoteError struct {
-	message  string
-	sentinel error
-}
-
-func (e *remoteError) Error() string { return e.message }
-func (e *remoteError) Unwrap() error { return e.sentinel }

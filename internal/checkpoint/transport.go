@@ -37,6 +37,8 @@ type Receipt struct {
 	Peer string
 	// Incarnation is the peer's [TransportConfig.Incarnation].
 	Incarnation uint64
+	// Grant is what the peer's GetGrant returned when it accepted the transfer.
+	Grant uint64
 	// BytesReceived counts the manifests and the chunks that the peer lacked.
 	BytesReceived int64
 	// Err is nil if the peer holds a verified copy.
@@ -53,6 +55,12 @@ type TransportConfig struct {
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
 	// Authorize is called for each accepted transfer, and may block.
 	Authorize func(ctx context.Context, access Access) error
+	// GetGrant, if set, returns the token that this cell's receipt for an object
+	// carries. It is called after Authorize, before any data is accepted.
+	GetGrant func(ObjectID) uint64
+	// GetLogDirectory, if set, returns the log directory of the job that is
+	// writing an object here, or "".
+	GetLogDirectory func(ObjectID) string
 	// OnReceived, if set, is called once a pushed version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
@@ -163,9 +171,13 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 	case hello.ProtocolVersion != protocolVersion:
 		return s.refuse(fmt.Errorf("protocol_version=%d, expected %d", hello.ProtocolVersion, protocolVersion))
 	case hello.Operation == pb.Operation_OPERATION_PUSH:
-		return accepted.acceptPush(s, hello.Chain)
+		return accepted.acceptPush(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_FETCH:
 		return accepted.acceptFetch(s)
+	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == pb.Operation_OPERATION_READ_LOGS:
+		return accepted.acceptReader(s, hello.Operation)
+	case hello.Operation == pb.Operation_OPERATION_UPLOAD:
+		return accepted.acceptUpload(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_JOIN:
 		t.acceptJoin(s, hello.JoinToken)
 		return nil
@@ -204,13 +216,22 @@ func (t transfer) acceptFetch(s *stream) error {
 	return err
 }
 
-func (t transfer) acceptPush(s *stream, hops []*pb.Peer) error {
+// authorizeWrite returns this cell's receipt for the write that s requests.
+func (t transfer) authorizeWrite(s *stream) (*pb.Receipt, error) {
 	if err := t.authorize(s, true); err != nil {
-		return s.refuse(err)
+		return nil, err
 	}
-	chain := make([]Peer, len(hops))
-	for index, hop := range hops {
-		chain[index] = Peer{hop.Name, hop.Address}
+	receipt := &pb.Receipt{Incarnation: t.config.Incarnation}
+	if t.config.GetGrant != nil {
+		receipt.Grant = t.config.GetGrant(t.id)
+	}
+	return receipt, nil
+}
+
+func (t transfer) acceptPush(s *stream, chain []Peer) error {
+	own, err := t.authorizeWrite(s)
+	if err != nil {
+		return s.refuse(err)
 	}
 	r := &receiver{transfer: t, onVerified: t.config.OnReceived}
 	r.openStream = func(ctx context.Context) (*stream, error) { return t.requestJoin(ctx, s) }
@@ -218,12 +239,7 @@ func (t transfer) acceptPush(s *stream, hops []*pb.Peer) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	receipts := []*pb.Receipt{{Incarnation: t.config.Incarnation, BytesReceived: r.bytesReceived.Load()}}
-	for _, receipt := range forwarded {
-		receipts = append(receipts, &pb.Receipt{
-			Incarnation: receipt.Incarnation, BytesReceived: receipt.BytesReceived, Failure: encodeFailure(receipt.Err),
-		})
-	}
-	s.finish(receipts, nil)
+	own.BytesReceived = r.bytesReceived.Load()
+	s.finish(appendEncodedReceipts([]*pb.Receipt{own}, forwarded), nil)
 	return nil
 }

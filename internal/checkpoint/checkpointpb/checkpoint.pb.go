@@ -88,6 +88,12 @@ const (
 	Operation_OPERATION_FETCH Operation = 2
 	// The dialer adds a parallel stream to a push.
 	Operation_OPERATION_JOIN Operation = 3
+	// The dialer lists and reads the files of a version's result tree.
+	Operation_OPERATION_READ_RESULT Operation = 4
+	// The dialer lists and reads the log files of a running job.
+	Operation_OPERATION_READ_LOGS Operation = 5
+	// The dialer appends to an artifact's staged content.
+	Operation_OPERATION_UPLOAD Operation = 6
 )
 
 // Enum value maps for Operation.
@@ -97,12 +103,18 @@ var (
 		1: "OPERATION_PUSH",
 		2: "OPERATION_FETCH",
 		3: "OPERATION_JOIN",
+		4: "OPERATION_READ_RESULT",
+		5: "OPERATION_READ_LOGS",
+		6: "OPERATION_UPLOAD",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
 		"OPERATION_PUSH":        1,
 		"OPERATION_FETCH":       2,
 		"OPERATION_JOIN":        3,
+		"OPERATION_READ_RESULT": 4,
+		"OPERATION_READ_LOGS":   5,
+		"OPERATION_UPLOAD":      6,
 	}
 )
 
@@ -701,6 +713,245 @@ func (x *Offer) GetPieceDigests() []byte {
 	return nil
 }
 
+// Query is one request of a reader: a listing if path is empty, else a file.
+// Data frames and a Reply answer it.
+type Query struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Query) GetPath() []byte {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *Query) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// FileList is the payload of a listing's data frames.
+type FileList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*Entry               `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileList) Reset() {
+	*x = FileList{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileList) ProtoMessage() {}
+
+func (x *FileList) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileList.ProtoReflect.Descriptor instead.
+func (*FileList) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FileList) GetFiles() []*Entry {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// Reply ends the answer to a Query or an Upload.
+type Reply struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Failure *Failure               `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	// For an upload: the bytes staged so far.
+	StagedBytes int64 `protobuf:"varint,2,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// For a complete upload: the version, and the receipts of the cell and its chain.
+	Tree          *TreeHeader `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
+	Receipts      []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reply) Reset() {
+	*x = Reply{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reply) ProtoMessage() {}
+
+func (x *Reply) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reply.ProtoReflect.Descriptor instead.
+func (*Reply) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Reply) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *Reply) GetStagedBytes() int64 {
+	if x != nil {
+		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *Reply) GetTree() *TreeHeader {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Reply) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+// Upload announces part_size bytes of an artifact, which the receiver then requests.
+type Upload struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	PartSize      int64                  `protobuf:"varint,4,opt,name=part_size,json=partSize,proto3" json:"part_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Upload) Reset() {
+	*x = Upload{}
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Upload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Upload) ProtoMessage() {}
+
+func (x *Upload) ProtoReflect() protoreflect.Message {
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Upload.ProtoReflect.Descriptor instead.
+func (*Upload) Descriptor() ([]byte, []int) {
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Upload) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Upload) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *Upload) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Upload) GetPartSize() int64 {
+	if x != nil {
+		return x.PartSize
+	}
+	return 0
+}
+
 // Outcome ends a stream.
 type Outcome struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -713,7 +964,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +976,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[7]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +989,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{7}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetFailure() *Failure {
@@ -760,13 +1011,14 @@ type Receipt struct {
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	BytesReceived int64                  `protobuf:"varint,2,opt,name=bytes_received,json=bytesReceived,proto3" json:"bytes_received,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	Grant         uint64                 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +1030,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[8]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +1043,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{8}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Receipt) GetIncarnation() uint64 {
@@ -815,6 +1067,13 @@ func (x *Receipt) GetFailure() *Failure {
 	return nil
 }
 
+func (x *Receipt) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
 type Failure struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          FailureCode            `protobuf:"varint,1,opt,name=code,proto3,enum=umbra.checkpoint.FailureCode" json:"code,omitempty"`
@@ -825,7 +1084,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1096,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[9]
+	mi := &file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1109,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{9}
+	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Failure) GetCode() FailureCode {
@@ -913,14 +1172,30 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x05Offer\x12\x1f\n" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
-	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\"u\n" +
+	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\"3\n" +
+	"\x05Query\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"9\n" +
+	"\bFileList\x12-\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\"\xc8\x01\n" +
+	"\x05Reply\x123\n" +
+	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
+	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
+	"\x04tree\x18\x03 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x04tree\x125\n" +
+	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"i\n" +
+	"\x06Upload\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x1b\n" +
+	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\"u\n" +
 	"\aOutcome\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x125\n" +
-	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"\x87\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"\x9d\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12%\n" +
 	"\x0ebytes_received\x18\x02 \x01(\x03R\rbytesReceived\x123\n" +
-	"\afailure\x18\x03 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\"V\n" +
+	"\afailure\x18\x03 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12\x14\n" +
+	"\x05grant\x18\x04 \x01(\x04R\x05grant\"V\n" +
 	"\aFailure\x121\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1d.umbra.checkpoint.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage*\x81\x01\n" +
@@ -929,12 +1204,15 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*c\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xad\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
 	"\x0fOPERATION_FETCH\x10\x02\x12\x12\n" +
-	"\x0eOPERATION_JOIN\x10\x03*\xf1\x01\n" +
+	"\x0eOPERATION_JOIN\x10\x03\x12\x19\n" +
+	"\x15OPERATION_READ_RESULT\x10\x04\x12\x17\n" +
+	"\x13OPERATION_READ_LOGS\x10\x05\x12\x14\n" +
+	"\x10OPERATION_UPLOAD\x10\x06*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +
@@ -958,7 +1236,7 @@ func file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP() []byte {
 }
 
 var file_checkpoint_checkpointpb_checkpoint_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_checkpoint_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_checkpoint_checkpointpb_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_checkpoint_checkpointpb_checkpoint_proto_goTypes = []any{
 	(EntryKind)(0),       // 0: umbra.checkpoint.EntryKind
 	(Operation)(0),       // 1: umbra.checkpoint.Operation
@@ -970,9 +1248,13 @@ var file_checkpoint_checkpointpb_checkpoint_proto_goTypes = []any{
 	(*Hello)(nil),        // 7: umbra.checkpoint.Hello
 	(*Peer)(nil),         // 8: umbra.checkpoint.Peer
 	(*Offer)(nil),        // 9: umbra.checkpoint.Offer
-	(*Outcome)(nil),      // 10: umbra.checkpoint.Outcome
-	(*Receipt)(nil),      // 11: umbra.checkpoint.Receipt
-	(*Failure)(nil),      // 12: umbra.checkpoint.Failure
+	(*Query)(nil),        // 10: umbra.checkpoint.Query
+	(*FileList)(nil),     // 11: umbra.checkpoint.FileList
+	(*Reply)(nil),        // 12: umbra.checkpoint.Reply
+	(*Upload)(nil),       // 13: umbra.checkpoint.Upload
+	(*Outcome)(nil),      // 14: umbra.checkpoint.Outcome
+	(*Receipt)(nil),      // 15: umbra.checkpoint.Receipt
+	(*Failure)(nil),      // 16: umbra.checkpoint.Failure
 }
 var file_checkpoint_checkpointpb_checkpoint_proto_depIdxs = []int32{
 	4,  // 0: umbra.checkpoint.Manifest.entries:type_name -> umbra.checkpoint.Entry
@@ -981,15 +1263,19 @@ var file_checkpoint_checkpointpb_checkpoint_proto_depIdxs = []int32{
 	6,  // 3: umbra.checkpoint.RecordHeader.result:type_name -> umbra.checkpoint.TreeHeader
 	1,  // 4: umbra.checkpoint.Hello.operation:type_name -> umbra.checkpoint.Operation
 	8,  // 5: umbra.checkpoint.Hello.chain:type_name -> umbra.checkpoint.Peer
-	12, // 6: umbra.checkpoint.Outcome.failure:type_name -> umbra.checkpoint.Failure
-	11, // 7: umbra.checkpoint.Outcome.receipts:type_name -> umbra.checkpoint.Receipt
-	12, // 8: umbra.checkpoint.Receipt.failure:type_name -> umbra.checkpoint.Failure
-	2,  // 9: umbra.checkpoint.Failure.code:type_name -> umbra.checkpoint.FailureCode
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 6: umbra.checkpoint.FileList.files:type_name -> umbra.checkpoint.Entry
+	16, // 7: umbra.checkpoint.Reply.failure:type_name -> umbra.checkpoint.Failure
+	6,  // 8: umbra.checkpoint.Reply.tree:type_name -> umbra.checkpoint.TreeHeader
+	15, // 9: umbra.checkpoint.Reply.receipts:type_name -> umbra.checkpoint.Receipt
+	16, // 10: umbra.checkpoint.Outcome.failure:type_name -> umbra.checkpoint.Failure
+	15, // 11: umbra.checkpoint.Outcome.receipts:type_name -> umbra.checkpoint.Receipt
+	16, // 12: umbra.checkpoint.Receipt.failure:type_name -> umbra.checkpoint.Failure
+	2,  // 13: umbra.checkpoint.Failure.code:type_name -> umbra.checkpoint.FailureCode
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_checkpoint_checkpointpb_checkpoint_proto_init() }
@@ -1003,7 +1289,7 @@ func file_checkpoint_checkpointpb_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_checkpoint_checkpointpb_checkpoint_proto_rawDesc), len(file_checkpoint_checkpointpb_checkpoint_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

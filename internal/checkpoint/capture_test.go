@@ -1,0 +1,281 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
+	source, store := createSource(t, 5*segmentSize/2), NewStore(t.TempDir())
+	join := func(name string) string { return filepath.Join(source.directory, name) }
+	writeFileAt(t, join("empty"), 0, nil)
+	writeFileAt(t, join("sparse"), 20<<20, []byte("end"))
+	writeFileAt(t, join("read-only/\xff not utf-8\n"), 0, []byte("x"))
+	for index := range 2000 {
+		writeFileAt(t, join(fmt.Sprintf("many/%d/%d", index%10, index)), 0, fmt.Append(nil, index))
+	}
+	requireNoError(t, errors.Join(
+		os.Mkdir(join("empty-directory"), 0o750), os.Chmod(join("empty-directory"), 0o770|os.ModeSticky|os.ModeSetgid),
+		os.Symlink("/outside/target", join("absolute-link")), os.Symlink("../..", join("many/escaping-link")),
+		os.Link(join("state"), join("hard-link")), unix.Mkfifo(join("fifo"), 0o640),
+		os.Chmod(join("state"), 0o555), os.Chmod(join("read-only"), 0o500),
+	))
+	snapshot := captureState(t, store, source, 1)
+
+	restored := createDirectory(t)
+	writeFileAt(t, filepath.Join(restored, "stale"), 0, []byte("x"))
+	requireNoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
+
+	requireSameDirectory(t, restored, source.directory)
+	var status syscall.Stat_t
+	requireNoError(t, syscall.Stat(filepath.Join(restored, "sparse"), &status))
+	if allocated := status.Blocks * 512; allocated > 1<<20 {
+		t.Errorf("sparse file has %d bytes allocated, expected at most 1 MiB", allocated)
+	}
+}
+
+func TestRestoreClearsSetuidBit(t *testing.T) {
+	source, store, restored := createSource(t, 10), NewStore(t.TempDir()), createDirectory(t)
+	requireNoError(t, os.Chmod(filepath.Join(source.directory, "state"), 0o755|os.ModeSetuid|os.ModeSetgid))
+	requireNoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
+	info, err := os.Stat(filepath.Join(restored, "state"))
+	requireNoError(t, err)
+	if info.Mode() != 0o755 {
+		t.Errorf("mode = %v, expected -rwxr-xr-x", info.Mode())
+	}
+}
+
+// mutateDirectory makes one random change. Errors are expected, because a path
+// may have the wrong kind for the change.
+func mutateDirectory(random *rand.Rand, directory string) {
+	choosePath := func() string {
+		return filepath.Join(directory, []string{"a", "b", "c", "a/a", "a/b", "b/a"}[random.IntN(6)])
+	}
+	path := choosePath()
+	switch choice := random.IntN(10); choice {
+	case 0:
+		_ = os.RemoveAll(path)
+	case 1:
+		_ = os.Mkdir(path, 0o755)
+	case 2:
+		_ = os.Symlink("missing/target", path)
+	case 3:
+		_ = os.Rename(choosePath(), path)
+	case 4:
+		_ = os.Truncate(path, random.Int64N(6*minChunkSize))
+	case 5:
+		_ = os.Link(choosePath(), path)
+	default:
+		data := generateBytes(byte(random.IntN(4)), random.IntN(3*minChunkSize))
+		if choice == 6 {
+			clear(data)
+		}
+		if file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644); err == nil {
+			_, _ = file.WriteAt(data, random.Int64N(4)*minChunkSize)
+			file.Close()
+		}
+	}
+}
+
+func TestPreparedRestoreEqualsSourceAfterRandomChanges(t *testing.T) {
+	for seed := range uint64(15) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source, store, restored := NewSource(createDirectory(t)), NewStore(t.TempDir()), createDirectory(t)
+		restorer := store.NewRestorer(testObject, StateTree, restored)
+		var version Version
+		for sequence := range uint64(5) {
+			for range 12 {
+				mutateDirectory(random, source.directory)
+			}
+			version = captureState(t, store, source, sequence).Version
+			requireNoError(t, store.ReleaseBefore(t.Context(), testObject, version))
+			requireNoError(t, restorer.Prepare(t.Context(), version))
+		}
+		requireNoError(t, restorer.Restore(t.Context(), version))
+		requireSameDirectory(t, restored, source.directory)
+	}
+}
+
+func TestPreCopyToleratesConcurrentChanges(t *testing.T) {
+	source, store := NewSource(createDirectory(t)), NewStore(t.TempDir())
+	ctx, stop := context.WithCancel(t.Context())
+	var mutating sync.WaitGroup
+	defer mutating.Wait()
+	defer stop()
+	mutating.Go(func() {
+		for random := rand.New(rand.NewPCG(1, 0)); ctx.Err() == nil; {
+			mutateDirectory(random, source.directory)
+		}
+	})
+	for sequence := range uint64(100) {
+		version := captureState(t, store, source, sequence).Version
+		requireNoError(t, store.Restore(ctx, testObject, version, StateTree, createDirectory(t)))
+	}
+	stop()
+	mutating.Wait()
+	requireRestores(t, store, captureState(t, store, source, 100).Version, source)
+}
+
+func TestCaptureStoresOnlyChangedChunks(t *testing.T) {
+	const stateBytes, extentBytes = 20_000_000, 20_000_000 / 64
+	source, store := createSource(t, stateBytes), NewStore(t.TempDir())
+	captureState(t, store, source, 1)
+	before := sumPackBytes(t, store)
+	for extent := range 6 {
+		writeFileAt(t, filepath.Join(source.directory, "state"), int64(extent*10*extentBytes), generateBytes(byte(10+extent), extentBytes))
+	}
+	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
+	if added, limit := sumPackBytes(t, store)-before, int64(6*extentBytes*11/10); added > limit {
+		t.Errorf("second capture stored %d bytes, expected at most %d", added, limit)
+	}
+}
+
+// captureIntoCache captures source once its file is old enough to be cached.
+func captureIntoCache(t *testing.T, store *Store, source *Source) {
+	if isReliable, _ := source.hasReliableChangeTimes(); !isReliable {
+		t.Skip("the temporary directory's file system disables the cache")
+	}
+	source.racyWindow = 20 * time.Millisecond
+	time.Sleep(2 * source.racyWindow)
+	captureState(t, store, source, 1)
+	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 1 {
+		t.Fatalf("cache has %d files, expected 1", cachedCount)
+	}
+}
+
+func TestCaptureDetectsStoreToAlreadyDirtyMappedPage(t *testing.T) {
+	source, store := createSource(t, 1<<20), NewStore(t.TempDir())
+	file, err := os.OpenFile(filepath.Join(source.directory, "state"), os.O_RDWR, 0)
+	requireNoError(t, err)
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	requireNoError(t, err)
+	defer func() { requireNoError(t, unix.Munmap(mapped)) }()
+	mapped[0]++
+	captureIntoCache(t, store, source)
+	mapped[0]++
+	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
+}
+
+func TestCaptureDetectsWriteThatRestoresModificationTime(t *testing.T) {
+	source, store := createSource(t, 1000), NewStore(t.TempDir())
+	path, modifiedAt := filepath.Join(source.directory, "state"), time.Unix(1000, 0)
+	requireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	captureIntoCache(t, store, source)
+	writeFileAt(t, path, 0, []byte("changed"))
+	requireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
+}
+
+func TestCaptureDoesNotCacheRecentlyChangedFile(t *testing.T) {
+	source := createSource(t, 1000)
+	source.racyWindow = time.Hour
+	captureState(t, NewStore(t.TempDir()), source, 1)
+	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 0 {
+		t.Errorf("cache has %d files, expected 0", cachedCount)
+	}
+}
+
+func TestCaptureRereadsCachedFileAfterRelease(t *testing.T) {
+	source, store := createSource(t, 100_000), NewStore(t.TempDir())
+	captureIntoCache(t, store, source)
+	requireNoError(t, store.ReleaseObject(testObject))
+	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
+}
+
+func TestCaptureRefusesDataOverQuota(t *testing.T) {
+	source, store := createSource(t, 1000), NewStore(t.TempDir())
+	request := CaptureRequest{Object: testObject, State: source, Result: source, MaxBytes: 1999}
+	_, err := store.Capture(t.Context(), request)
+	requireErrorIs(t, err, ErrTooLarge)
+	request.MaxBytes++
+	_, err = store.Capture(t.Context(), request)
+	requireNoError(t, err)
+}
+
+func TestCaptureNeverReplacesVersion(t *testing.T) {
+	source, store := createSource(t, 1000), NewStore(t.TempDir())
+	first := captureState(t, store, source, 1)
+	_, err := store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: first.Version, State: createSource(t, 999)})
+	requireErrorIs(t, err, ErrConflict)
+	requireRestores(t, store, first.Version, source)
+}
+
+func TestReadFileStartsAtOffset(t *testing.T) {
+	source, store := createSource(t, 3*minChunkSize), NewStore(t.TempDir())
+	path := filepath.Join(source.directory, "state")
+	writeFileAt(t, path, 6*minChunkSize, []byte("after a hole"))
+	requireNoError(t, os.Symlink("state", filepath.Join(source.directory, "link")))
+	expected, err := os.ReadFile(path)
+	requireNoError(t, err)
+	version := captureState(t, store, source, 1).Version
+	for _, offset := range []int{0, 1, minChunkSize, 4*minChunkSize + 5, len(expected)} {
+		var actual bytes.Buffer
+		requireNoError(t, store.ReadFile(t.Context(), testObject, version, StateTree, "state", int64(offset), &actual))
+		if !bytes.Equal(actual.Bytes(), expected[offset:]) {
+			t.Errorf("content from offset %d differs", offset)
+		}
+	}
+	requireErrorIs(t, store.ReadFile(t.Context(), testObject, version, StateTree, "link", 0, &bytes.Buffer{}), ErrNotFound)
+}
+
+func TestDecodeManifestRefusesUnsafeEntries(t *testing.T) {
+	symlink := &pb.Entry{Path: []byte("link"), Kind: pb.EntryKind_ENTRY_KIND_SYMLINK, Target: []byte("..")}
+	for name, entry := range map[string]*pb.Entry{
+		"parent path":          {Path: []byte("../file")},
+		"absolute path":        {Path: []byte("/file")},
+		"root path":            {Path: []byte(".")},
+		"empty path":           {},
+		"path through symlink": {Path: []byte("link/file")},
+		"missing parent":       {Path: []byte("directory/file")},
+		"duplicate path":       {Path: []byte("link")},
+		"missing chunks":       {Path: []byte("file"), Size: 1},
+		"hard link to outside": {Path: []byte("file"), Kind: pb.EntryKind_ENTRY_KIND_HARD_LINK, Target: []byte("../file")},
+		"hard link to symlink": {Path: []byte("file"), Kind: pb.EntryKind_ENTRY_KIND_HARD_LINK, Target: []byte("link")},
+	} {
+		encoded, err := proto.Marshal(&pb.Manifest{ChunkSize: minChunkSize, Entries: []*pb.Entry{symlink, entry}})
+		requireNoError(t, err)
+		if _, err := decodeManifest(encoded); !errors.Is(err, ErrCorrupt) {
+			t.Errorf("%s: error = %v, expected %v", name, err, ErrCorrupt)
+		}
+	}
+}
+
+func FuzzDecodeManifest(f *testing.F) {
+	seed, err := proto.Marshal(&pb.Manifest{ChunkSize: minChunkSize, Entries: []*pb.Entry{
+		{Path: []byte("a"), Kind: pb.EntryKind_ENTRY_KIND_DIRECTORY},
+		{Path: []byte("a/b"), Size: 5, ChunkDigests: generateBytes(1, digestSize)},
+	}})
+	requireNoError(f, err)
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		manifest, err := decodeManifest(encoded)
+		if err != nil {
+			return
+		}
+		for _, entry := range manifest.Entries {
+			if !filepath.IsLocal(string(entry.Path)) {
+				t.Errorf("accepted path %q", entry.Path)
+			}
+		}
+		for c := range iterateChunks(manifest.ChunkSize, manifest.Entries...) {
+			if c.size <= 0 || c.size > maxChunkSize {
+				t.Errorf("accepted a chunk of %d bytes", c.size)
+			}
+		}
+	})
+}

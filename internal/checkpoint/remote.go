@@ -1,0 +1,225 @@
+package checkpoint
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+)
+
+const (
+	readerFrameBytes = 256 << 10
+	// filesPerFrame paths of MaxPathBytes fit in one frame.
+	filesPerFrame = 200
+)
+
+// RemoteTree reads individual files from a peer. It is not safe for concurrent
+// use, and must be closed.
+type RemoteTree struct{ stream *stream }
+
+// OpenResult connects to the result tree of a version on holder. The tree stays
+// readable until it is closed or ctx ends, even if the version is released.
+func (t *Transport) OpenResult(ctx context.Context, holder Peer, id ObjectID, version Version, priority Priority) (*RemoteTree, error) {
+	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(pb.Operation_OPERATION_READ_RESULT))
+}
+
+// OpenLogs connects to the log directory of the job that is running on peer and
+// writes object id. Its files grow between calls.
+func (t *Transport) OpenLogs(ctx context.Context, peer Peer, id ObjectID, priority Priority) (*RemoteTree, error) {
+	return t.openRemoteTree(ctx, peer, t.newTransfer(id, Version{}, priority).newHello(pb.Operation_OPERATION_READ_LOGS))
+}
+
+func (t *Transport) openRemoteTree(ctx context.Context, peer Peer, hello *pb.Hello) (*RemoteTree, error) {
+	s, err := t.dialStream(ctx, peer, hello)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := s.readReply(nil); err != nil {
+		s.close()
+		return nil, err
+	}
+	return &RemoteTree{s}, nil
+}
+
+// Close ends the connection.
+func (r *RemoteTree) Close() { r.stream.close() }
+
+// ListFiles returns the tree's regular files.
+func (r *RemoteTree) ListFiles() ([]FileInfo, error) {
+	var files []FileInfo
+	err := r.sendQuery(&pb.Query{}, func(payload []byte) error {
+		list := &pb.FileList{}
+		if proto.Unmarshal(payload, list) != nil {
+			return r.stream.newProtocolError("a malformed file list")
+		}
+		for _, file := range list.Files {
+			files = append(files, FileInfo{string(file.Path), file.Size})
+		}
+		return nil
+	})
+	return files, err
+}
+
+// ReadFile passes a file's content, from offset to its end, to consume. Each
+// slice is valid only during the call. An error from consume closes the tree.
+func (r *RemoteTree) ReadFile(path string, offset int64, consume func(data []byte) error) error {
+	return r.sendQuery(&pb.Query{Path: []byte(path), Offset: offset}, consume)
+}
+
+func (r *RemoteTree) sendQuery(query *pb.Query, consume func([]byte) error) error {
+	if err := r.stream.writeMessage(frameQuery, query); err != nil {
+		return err
+	}
+	_, err := r.stream.readReply(consume)
+	return err
+}
+
+// readReply passes data frames to consume until the reply arrives.
+func (s *stream) readReply(consume func([]byte) error) (*pb.Reply, error) {
+	for {
+		kind, payload, err := s.readFrame(s.ctx)
+		reply := &pb.Reply{}
+		switch {
+		case err != nil:
+		case kind == frameData && consume != nil:
+			err = consume(payload)
+		case kind == frameReply && proto.Unmarshal(payload, reply) == nil:
+			return reply, decodeFailure(s.peerName, reply.Failure)
+		default:
+			err = s.explainUnexpectedFrame(kind, payload)
+		}
+		if err != nil {
+			s.close()
+			return nil, err
+		}
+	}
+}
+
+// fileTree is what a [RemoteTree] reads.
+type fileTree interface {
+	listFiles() ([]FileInfo, error)
+	readFile(ctx context.Context, path string, offset int64, destination io.Writer) error
+	close()
+}
+
+func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
+	if operation == pb.Operation_OPERATION_READ_RESULT {
+		return t.config.Store.openTree(t.id, t.version, ResultTree)
+	}
+	if t.config.GetLogDirectory != nil {
+		if directory := t.config.GetLogDirectory(t.id); directory != "" {
+			return logDirectory(directory), nil
+		}
+	}
+	return nil, fmt.Errorf("running job of object %d: %w", t.id, ErrNotFound)
+}
+
+// acceptReader answers queries until the reader disconnects.
+func (t transfer) acceptReader(s *stream, operation pb.Operation) error {
+	if err := t.authorize(s, false); err != nil {
+		return s.refuse(err)
+	}
+	tree, err := t.openFileTree(operation)
+	if err != nil {
+		return s.refuse(err)
+	}
+	defer tree.close()
+	if err := s.writeMessage(frameReply, &pb.Reply{}); err != nil {
+		return err
+	}
+	// Reading goes on during an answer, so that a stalled reader is noticed.
+	queries := make(chan *pb.Query, 1)
+	go func() {
+		defer close(queries)
+		defer s.close()
+		for {
+			query := &pb.Query{}
+			if s.readMessage(frameQuery, query) != nil || len(queries) > 0 {
+				return
+			}
+			queries <- query
+		}
+	}()
+	output := bufio.NewWriterSize(pacedWriter{t, s}, readerFrameBytes)
+	for query := range queries {
+		if len(query.Path) == 0 {
+			err = writeFileList(pacedWriter{t, s}, tree)
+		} else {
+			err = errors.Join(tree.readFile(s.ctx, string(query.Path), query.Offset, output), output.Flush())
+		}
+		if err := s.writeMessage(frameReply, &pb.Reply{Failure: encodeFailure(err)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeFileList(output pacedWriter, tree fileTree) error {
+	files, err := tree.listFiles()
+	if err != nil {
+		return err
+	}
+	for batch := range slices.Chunk(files, filesPerFrame) {
+		list := &pb.FileList{}
+		for _, file := range batch {
+			list.Files = append(list.Files, &pb.Entry{Path: []byte(file.Path), Size: file.Size})
+		}
+		payload, err := proto.Marshal(list)
+		if err != nil {
+			return err
+		}
+		if _, err := output.Write(payload); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// pacedWriter sends each write, of at most maxFrameBytes, as one data frame.
+type pacedWriter struct {
+	transfer
+	stream *stream
+}
+
+func (w pacedWriter) Write(data []byte) (int, error) {
+	if err := w.config.SendLimiter.waitWithRank(w.stream.ctx, w.rank, countWireBytes(len(data))); err != nil {
+		return 0, err
+	}
+	if err := w.stream.writeFrame(frameData, data); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// logDirectory is a flat directory of growing files that only the agent writes.
+type logDirectory string
+
+func (d logDirectory) close() {}
+
+func (d logDirectory) listFiles() ([]FileInfo, error) {
+	entries, err := os.ReadDir(string(d))
+	var files []FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+			files = append(files, FileInfo{entry.Name(), info.Size()})
+		}
+	}
+	return files, classifyMissingFile(err)
+}
+
+func (d logDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {
+	file, err := os.OpenInRoot(string(d), path)
+	if err != nil {
+		return classifyMissingFile(err)
+	}
+	defer file.Close()
+	_, err = io.Copy(destination, io.NewSectionReader(file, offset, MaxTreeBytes))
+	return err
+}

@@ -1,0 +1,239 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func withStallTimeout(timeout time.Duration) func(*TransportConfig) {
+	return func(config *TransportConfig) { config.StallTimeout = timeout }
+}
+
+func TestChainSendsEachChangedByteOnce(t *testing.T) {
+	const stateBytes = minParallelBytes + targetPackBytes/4 // parallel streams and several packs
+	origin, first := startCell(t, "origin", nil), startCell(t, "first", nil)
+	second := startCell(t, "second", nil, func(config *TransportConfig) { config.GetGrant = func(ObjectID) uint64 { return 42 } })
+	source := createSource(t, stateBytes)
+	for sequence, changedBytes := range []int64{stateBytes, 2 << 20} {
+		writeFileAt(t, filepath.Join(source.directory, "state"), 0, generateBytes(byte(5+sequence), int(changedBytes)))
+		version := captureState(t, origin.store, source, uint64(sequence)).Version
+		origin.sentBytes.Store(0)
+		receipts := replicate(t, origin, version, first, second)
+		requireNoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
+		if receipts[1].Peer != "second" || receipts[1].Grant != 42 || receipts[1].BytesReceived < changedBytes {
+			t.Errorf("second receipt = %+v", receipts[1])
+		}
+		if sent := origin.sentBytes.Load(); sent < changedBytes || sent > changedBytes*105/100 {
+			t.Errorf("origin sent %d bytes for %d changed bytes", sent, changedBytes)
+		}
+		requireRestores(t, second.store, version, source)
+	}
+	fetcher := startCell(t, "fetcher", nil)
+	snapshot, err := fetcher.Fetch(t.Context(), first.peer, testObject, Version{1, 1}, 0)
+	requireNoError(t, err)
+	requireRestores(t, fetcher.store, snapshot.Version, source)
+}
+
+func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
+	const faultOffset = 300_000
+	for name, test := range map[string]struct {
+		start    func(t *testing.T) *testCell
+		expected error
+	}{
+		"connection reset": {func(t *testing.T) *testCell {
+			return startCell(t, "faulty", injectAfter(faultOffset, func(conn net.Conn, _ []byte) { conn.Close() }))
+		}, ErrUnreachable},
+		"corruption in transit": {func(t *testing.T) *testCell {
+			return startCell(t, "faulty", injectAfter(faultOffset, func(_ net.Conn, data []byte) { data[0]++ }))
+		}, ErrCorrupt},
+		"refusal": {func(t *testing.T) *testCell {
+			return startCell(t, "faulty", nil, func(config *TransportConfig) {
+				config.Authorize = func(context.Context, Access) error { return errors.New("not a replica") }
+			})
+		}, ErrUnauthorized},
+		"full disk": {func(t *testing.T) *testCell {
+			directory := t.TempDir()
+			if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=256k"); err != nil {
+				t.Skipf("cannot mount a small file system: %v", err)
+			}
+			t.Cleanup(func() { requireNoError(t, unix.Unmount(directory, 0)) })
+			return startCell(t, "faulty", nil, func(config *TransportConfig) { config.Store = NewStore(directory) })
+		}, ErrDiskFull},
+	} {
+		for faultyIndex := range 2 {
+			t.Run(name, func(t *testing.T) {
+				origin, source := startCell(t, "origin", nil), createSource(t, 3<<20)
+				version := captureState(t, origin.store, source, 1).Version
+				chain := make([]*testCell, 2)
+				chain[faultyIndex], chain[1-faultyIndex] = test.start(t), startCell(t, "healthy", nil)
+
+				receipts := replicate(t, origin, version, chain...)
+
+				requireErrorIs(t, receipts[faultyIndex].Err, test.expected)
+				_, err := chain[faultyIndex].store.GetSnapshot(testObject, version)
+				requireErrorIs(t, err, ErrNotFound)
+				requireNoError(t, receipts[1-faultyIndex].Err)
+				requireRestores(t, chain[1-faultyIndex].store, version, source)
+			})
+		}
+	}
+}
+
+func TestSilentPeerIsUnreachable(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0") // completes connections, and never reads
+	requireNoError(t, err)
+	defer listener.Close()
+	origin, silent := startCell(t, "origin", nil, withStallTimeout(50*time.Millisecond)), Peer{"silent", listener.Addr().String()}
+	version := captureState(t, origin.store, createSource(t, 1000), 1).Version
+	receipts, err := origin.Replicate(t.Context(), testObject, version, []Peer{silent}, 0)
+	requireNoError(t, err)
+	requireErrorIs(t, receipts[0].Err, ErrUnreachable)
+	_, err = origin.Fetch(t.Context(), silent, testObject, version, 0)
+	requireErrorIs(t, err, ErrUnreachable)
+}
+
+func TestReceiverWithoutCreditGetsNoDataAndDoesNotTimeOut(t *testing.T) {
+	const stallTimeout = time.Second
+	limiter := NewLimiter(0)
+	origin := startCell(t, "origin", nil, withStallTimeout(stallTimeout))
+	target := startCell(t, "target", nil, withStallTimeout(stallTimeout), func(config *TransportConfig) { config.ReceiveLimiter = limiter })
+	version := captureState(t, origin.store, createSource(t, 1<<20), 1).Version
+	var sentWithoutCredit int64
+	var releasing sync.WaitGroup
+	releasing.Go(func() {
+		time.Sleep(2 * stallTimeout)
+		sentWithoutCredit = origin.sentBytes.Load()
+		limiter.SetRate(1e8)
+	})
+	err := replicate(t, origin, version, target)[0].Err
+	releasing.Wait()
+	requireNoError(t, err)
+	if sentWithoutCredit > 1000 {
+		t.Errorf("origin sent %d bytes without credit", sentWithoutCredit)
+	}
+}
+
+func TestReplicateReportsCorruptSource(t *testing.T) {
+	origin, target := startCell(t, "origin", nil), startCell(t, "target", nil)
+	version := captureState(t, origin.store, createSource(t, 100_000), 1).Version
+	writeFileAt(t, listFilesWithSuffix(t, origin.store, packSuffix)[0], 50_000, []byte("damage"))
+	_, err := origin.Replicate(t.Context(), testObject, version, []Peer{target.peer}, 0)
+	requireErrorIs(t, err, ErrCorrupt)
+	_, err = target.Fetch(t.Context(), origin.peer, testObject, version, 0)
+	requireErrorIs(t, err, ErrCorrupt)
+	_, err = target.Fetch(t.Context(), origin.peer, testObject, Version{9, 9}, 0)
+	requireErrorIs(t, err, ErrNotFound)
+}
+
+func TestNewVersionReplacesRetainedChunkThatIsCorrupt(t *testing.T) {
+	origin, target, source := startCell(t, "origin", nil), startCell(t, "target", nil), createSource(t, 100_000)
+	requireNoError(t, replicate(t, origin, captureState(t, origin.store, source, 1).Version, target)[0].Err)
+	for _, cell := range []*testCell{origin, target} {
+		writeFileAt(t, listFilesWithSuffix(t, cell.store, packSuffix)[0], 50_000, []byte("damage"))
+	}
+	version := captureState(t, origin.store, source, 2).Version
+	requireNoError(t, replicate(t, origin, version, target)[0].Err)
+	requireRestores(t, NewStore(target.store.directory), version, source)
+}
+
+func TestLimiterServesInRankOrderAtItsRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, startedAt := NewLimiter(0), time.Now()
+		ranks := []rank{{priority: 1, ticket: 1}, {priority: 0, ticket: 3}, {priority: 0, ticket: 2}}
+		elapsed := make([]time.Duration, len(ranks))
+		var transfers sync.WaitGroup
+		for index, r := range ranks {
+			transfers.Go(func() {
+				for range 100 {
+					if err := limiter.waitWithRank(t.Context(), r, 10); err != nil {
+						t.Error(err)
+					}
+				}
+				elapsed[index] = time.Since(startedAt)
+			})
+		}
+		synctest.Wait()
+		limiter.SetRate(1000)
+		transfers.Wait()
+		for index, expected := range []time.Duration{3 * time.Second, 2 * time.Second, time.Second} {
+			if (elapsed[index] - expected).Abs() > 20*time.Millisecond {
+				t.Errorf("transfer %+v took %v, expected %v", ranks[index], elapsed[index], expected)
+			}
+		}
+	})
+}
+
+func TestUploadResumesVerifiesAndReplicates(t *testing.T) {
+	client, first, second := startCell(t, "client", nil), startCell(t, "first", nil), startCell(t, "second", nil)
+	content := generateBytes(1, 3<<20)
+	upload := func(offset int64, data []byte) (UploadResult, error) {
+		return client.Upload(t.Context(), UploadRequest{
+			Object: testObject, Chain: []Peer{first.peer, second.peer},
+			Size: int64(len(content)), Digest: computeDigest(content), Offset: offset, Data: data,
+		})
+	}
+	_, err := upload(0, generateBytes(2, len(content)))
+	requireErrorIs(t, err, ErrConflict)
+	for range 2 { // the repeated part is ignored
+		result, err := upload(0, content[:1000])
+		if err != nil || result.StagedBytes != 1000 || result.Tree.Exists() {
+			t.Fatalf("result = %+v, error = %v, expected 1000 staged bytes", result, err)
+		}
+	}
+	_, err = upload(1000, content)
+	requireErrorIs(t, err, ErrTooLarge)
+	for range 2 {
+		result, err := upload(1000, content[1000:])
+		requireNoError(t, err)
+		requireNoError(t, result.Receipts[1].Err)
+	}
+
+	tree, err := client.OpenResult(t.Context(), second.peer, testObject, Version{}, 0)
+	requireNoError(t, err)
+	defer tree.Close()
+	requireErrorIs(t, tree.ReadFile("missing", 0, nil), ErrNotFound)
+	if !bytes.Equal(readRemoteFile(t, tree, ArtifactPath, 5), content[5:]) {
+		t.Error("downloaded content differs")
+	}
+}
+
+func readRemoteFile(t *testing.T, tree *RemoteTree, path string, offset int64) (content []byte) {
+	requireNoError(t, tree.ReadFile(path, offset, func(data []byte) error {
+		content = append(content, data...)
+		return nil
+	}))
+	return content
+}
+
+func TestOpenLogsReadsGrowingFilesInsideLogDirectory(t *testing.T) {
+	directory := createDirectory(t)
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "..", "sibling"), nil, 0o600))
+	cell := startCell(t, "cell", nil, func(config *TransportConfig) { config.GetLogDirectory = func(ObjectID) string { return directory } })
+	tree, err := cell.OpenLogs(t.Context(), cell.peer, testObject, 0)
+	requireNoError(t, err)
+	defer tree.Close()
+	for offset, text := range []string{"a", "b"} {
+		writeFileAt(t, filepath.Join(directory, "stdout"), int64(offset), []byte(text))
+		files, err := tree.ListFiles()
+		if err != nil || len(files) != 1 || files[0] != (FileInfo{"stdout", int64(offset + 1)}) {
+			t.Fatalf("files = %v, error = %v", files, err)
+		}
+		if actual := string(readRemoteFile(t, tree, "stdout", int64(offset))); actual != text {
+			t.Errorf("content = %q, expected %q", actual, text)
+		}
+	}
+	if err := tree.ReadFile("../sibling", 0, func([]byte) error { return io.ErrUnexpectedEOF }); err == nil {
+		t.Error("read a file outside the log directory")
+	}
+}
