@@ -4,12 +4,18 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"strconv"
 
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
+
+// JoinShardPath returns the directory of a shard's replica in a server's data directory.
+func JoinShardPath(dataDirectory string, shard uint32) string {
+	return filepath.Join(dataDirectory, fmt.Sprintf("shard-%d", shard))
+}
 
 // ValidateAddress checks that address is a host:port that other nodes can dial.
 func ValidateAddress(address string) error {

@@ -10,17 +10,16 @@ import (
 	"io/fs"
 	"net"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kobalt-orbital/umbra/internal/auth"
-	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
 // maxDefaultReplicas is the replica count of a cluster that has at least so many servers.
@@ -131,8 +130,7 @@ func (c *Cluster) initializeServer(server Server) error {
 		if !slices.Contains(layout.Replicas, server.Name) {
 			continue
 		}
-		logDirectory := filepath.Join(server.DataDirectory, fmt.Sprintf("shard-%d", index), "log")
-		if err := consensus.Bootstrap(vfs.Default, logDirectory, layout.Replicas); err != nil {
+		if err := shard.Bootstrap(vfs.Default, directory.JoinShardPath(server.DataDirectory, uint32(index)), layout.Replicas); err != nil {
 			return err
 		}
 	}

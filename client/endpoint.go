@@ -1,0 +1,108 @@
+package client
+
+import (
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+)
+
+const (
+	// LeaderTrailer is the response trailer in which a server that is not the
+	// leader of a one-shard cluster gives the leader's host:port.
+	LeaderTrailer = "umbra-leader"
+	// quarantinePeriod is the time for which a failed endpoint is a last choice.
+	quarantinePeriod = 5 * time.Second
+	maxMessageBytes  = 64 << 20
+	windowBytes      = 4 << 20
+)
+
+// endpoint is one server. Its times are offsets from endpointPool.epoch.
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+	answeredAt atomic.Int64
+	failedAt   atomic.Int64
+}
+
+// endpointPool keeps a connection to every server, so that a failover needs no
+// handshake, and sends all calls to one of them until it fails.
+type endpointPool struct {
+	endpoints []*endpoint
+	preferred atomic.Pointer[endpoint]
+	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
+	epoch time.Time
+}
+
+// NewDialOptions returns the options that every connection to a server uses: a
+// short reconnect delay, keepalives, and fixed flow-control windows, which
+// spare the pings that estimate the bandwidth.
+func NewDialOptions(tlsConfig *tls.Config) []grpc.DialOption {
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+			MinConnectTimeout: 5 * time.Second,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 5 * time.Second}),
+		grpc.WithInitialWindowSize(windowBytes),
+		grpc.WithInitialConnWindowSize(4 * windowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)),
+		grpc.WithIdleTimeout(0),
+	}
+}
+
+func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []grpc.DialOption) (*endpointPool, error) {
+	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod)}
+	options := append(NewDialOptions(tlsConfig), extraOptions...)
+	for _, address := range addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address, options...)
+		if err != nil {
+			return nil, errors.Join(err, pool.close())
+		}
+		connection.Connect()
+		pool.endpoints = append(pool.endpoints, &endpoint{address: address, connection: connection})
+	}
+	pool.preferred.Store(pool.endpoints[rand.IntN(len(pool.endpoints))])
+	return pool, nil
+}
+
+func (p *endpointPool) close() error {
+	var errs []error
+	for _, server := range p.endpoints {
+		errs = append(errs, server.connection.Close())
+	}
+	return errors.Join(errs...)
+}
+
+func (p *endpointPool) readClock() int64 { return int64(time.Since(p.epoch)) }
+
+// recordFailure makes the endpoint that failed longest ago the preferred one,
+// unless another call has already replaced failed.
+func (p *endpointPool) recordFailure(failed *endpoint) {
+	failed.failedAt.Store(p.readClock())
+	next := failed
+	// A random start spreads the clients of a failed server over the others.
+	start := rand.IntN(len(p.endpoints))
+	for offset := range p.endpoints {
+		if candidate := p.endpoints[(start+offset)%len(p.endpoints)]; candidate.failedAt.Load() < next.failedAt.Load() {
+			next = candidate
+		}
+	}
+	p.preferred.CompareAndSwap(failed, next)
+}
+
+// preferLeader follows a hint, unless the leader recently failed this client.
+func (p *endpointPool) preferLeader(address string) {
+	for _, server := range p.endpoints {
+		if server.address == address && p.readClock()-server.failedAt.Load() >= int64(quarantinePeriod) {
+			p.preferred.Store(server)
+		}
+	}
+}

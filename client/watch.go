@@ -1,0 +1,166 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+// watchSilenceTimeout is three times the interval of a server's empty responses.
+const watchSilenceTimeout = 3 * time.Second
+
+// Watch yields the responses of WatchTasks, those without commits included, and
+// resumes from the last cursor on any server when the stream breaks. It ends
+// with an error: that of ctx, codes.OutOfRange for an expired cursor, or the
+// last failure once no server has answered for Options.RetryTimeout.
+func (c *Client) Watch(ctx context.Context, request *umbrav1.WatchTasksRequest) iter.Seq2[*umbrav1.WatchTasksResponse, error] {
+	return func(yield func(*umbrav1.WatchTasksResponse, error) bool) {
+		request := proto.CloneOf(request)
+		answeredAt := time.Now()
+		var delays backoffSequence
+		for {
+			server := c.pool.preferred.Load()
+			err := c.followStream(ctx, server, request, func(response *umbrav1.WatchTasksResponse) bool {
+				request.Cursor = response.Cursor
+				more := yield(response, nil)
+				answeredAt, delays = time.Now(), backoffSequence{}
+				return more
+			})
+			if err == nil {
+				return
+			}
+			if IsRetryable(err) && time.Since(answeredAt) < c.retryTimeout {
+				c.pool.recordFailure(server)
+				err = delays.wait(ctx)
+			}
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// followStream passes one stream's responses to deliver. It returns nil if deliver returns false.
+func (c *Client) followStream(ctx context.Context, server *endpoint, request *umbrav1.WatchTasksRequest, deliver func(*umbrav1.WatchTasksResponse) bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(watchSilenceTimeout, func() { cancel(errSilent) })
+	defer timer.Stop()
+	stream, err := umbrav1.NewTaskServiceClient(server.connection).WatchTasks(ctx, request, c.token)
+	for err == nil {
+		var response *umbrav1.WatchTasksResponse
+		if response, err = stream.Recv(); err == nil {
+			timer.Stop()
+			if !deliver(response) {
+				return nil
+			}
+			timer.Reset(watchSilenceTimeout)
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(context.Cause(ctx), errSilent) {
+		return status.Errorf(codes.Unavailable, "server %s stopped answering the watch", server.address)
+	}
+	return err
+}
+
+// IsFinished reports whether a task in state can change no more.
+func IsFinished(state umbrav1.TaskState) bool { return state >= umbrav1.TaskState_TASK_STATE_SUCCEEDED }
+
+// Wait returns the task once it has finished. onChange, if not nil, is called
+// with the task's present state and then with each newer one, in order. tenant
+// may be empty for a tenant's token.
+func (c *Client) Wait(ctx context.Context, tenant, requestID string, onChange func(*umbrav1.Task)) (*umbrav1.Task, error) {
+	var latest *umbrav1.Task
+	for {
+		var err error
+		for task, followErr := range c.followTask(ctx, tenant, requestID) {
+			if err = followErr; err != nil || task.Revision <= latest.GetRevision() {
+				continue
+			}
+			if latest = task; onChange != nil {
+				onChange(task)
+			}
+			if IsFinished(task.State) {
+				return task, nil
+			}
+		}
+		if status.Code(err) != codes.OutOfRange {
+			return nil, err
+		}
+	}
+}
+
+// followTask yields a task's present state, and then every change since shortly before it.
+func (c *Client) followTask(ctx context.Context, tenant, requestID string) iter.Seq2[*umbrav1.Task, error] {
+	return func(yield func(*umbrav1.Task, error) bool) {
+		filter := &umbrav1.TaskFilter{Tenant: tenant, RequestIds: []string{requestID}}
+		hasRead := false
+		for response, err := range c.Watch(ctx, &umbrav1.WatchTasksRequest{Filter: filter}) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			// The read follows the first cursor, so no change falls between them.
+			if !hasRead {
+				present, err := c.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: tenant, RequestId: requestID})
+				if hasRead = true; !yield(present.GetTask(), err) || err != nil {
+					return
+				}
+			}
+			for _, commit := range response.Commits {
+				for _, task := range commit.Tasks {
+					if !yield(task, nil) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+// ListTasks yields every task that filter selects, page by page.
+func (c *Client) ListTasks(ctx context.Context, filter *umbrav1.TaskFilter) iter.Seq2[*umbrav1.Task, error] {
+	return iteratePages(func(pageToken string) ([]*umbrav1.Task, string, error) {
+		page, err := c.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{Filter: filter, PageSize: maxPageSize, PageToken: pageToken})
+		return page.GetTasks(), page.GetNextPageToken(), err
+	})
+}
+
+// ListCells yields the cells of platform, or every cell if it is empty.
+func (c *Client) ListCells(ctx context.Context, platform string) iter.Seq2[*umbrav1.Cell, error] {
+	return iteratePages(func(pageToken string) ([]*umbrav1.Cell, string, error) {
+		page, err := c.Fleet.ListCells(ctx, &umbrav1.ListCellsRequest{Platform: platform, PageSize: maxPageSize, PageToken: pageToken})
+		return page.GetCells(), page.GetNextPageToken(), err
+	})
+}
+
+const maxPageSize = 1000
+
+func iteratePages[T any](fetchPage func(pageToken string) (items []*T, nextPageToken string, err error)) iter.Seq2[*T, error] {
+	return func(yield func(*T, error) bool) {
+		for pageToken := ""; ; {
+			items, nextPageToken, err := fetchPage(pageToken)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if pageToken = nextPageToken; pageToken == "" {
+				return
+			}
+		}
+	}
+}
