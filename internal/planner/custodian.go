@@ -1,39 +1,198 @@
 package planner
 
 import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"maps"
+
+	"github.com/tidwall/btree"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// custodian plans the data plane: liveness, replicas, checkpoints, moves and artifacts.
-type custodian struct{ planner *Planner }
+// scanInterval is the period, in milliseconds, of the checks of liveness, moves and evacuations.
+const scanInterval = 250
 
-func newCustodian(p *Planner) *custodian { return &custodian{planner: p} }
+// custodian plans the data plane: which cells are alive, where copies are kept,
+// when a checkpoint is acknowledged, and how jobs move.
+//
+// It is level-triggered. observe only notes which records may need attention;
+// tick compares those records with what they should be and commits the
+// difference. A new leader therefore continues from the ledger alone.
+type custodian struct {
+	planner *Planner
+	state   *ledger.State
 
-func (c *custodian) observe(change *ledger.Change)             {}
-func (c *custodian) becomeLeader(now int64)                    {}
-func (c *custodian) tick(now int64)                            {}
-func (c *custodian) nextWakeTime() int64                       { return Never }
-func (c *custodian) recordHeartbeat(now int64, cell string)    {}
-func (c *custodian) completeTransaction(*ledgerpb.Transaction) {}
+	platforms       platformIndex
+	evacuatingCells btree.Set[string]
+	movingTaskIDs   btree.Set[uint64]
+	repairs         repairQueue
+	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
+	bandwidthCharges map[uint64]bandwidthCharge
+	totalTraffic     periodicTraffic
+	// artifactBytes sums the sizes of each tenant's artifacts.
+	artifactBytes map[string]int64
+
+	// The remaining fields are local to one term of leadership.
+	heartbeats      map[string]int64
+	leaderSince     int64
+	lastScan        int64
+	isEvacuationDue bool
+	// penalizedUntil holds the cells that recently failed a transfer.
+	penalizedUntil map[string]int64
+	// moveRetryTimes holds the tasks whose move recently failed or found no target.
+	moveRetryTimes map[uint64]int64
+}
+
+func newCustodian(p *Planner) *custodian {
+	return &custodian{
+		planner:          p,
+		state:            p.state,
+		repairs:          repairQueue{dueTimes: map[uint64]int64{}},
+		bandwidthCharges: map[uint64]bandwidthCharge{},
+		artifactBytes:    map[string]int64{},
+		heartbeats:       map[string]int64{},
+		penalizedUntil:   map[string]int64{},
+		moveRetryTimes:   map[uint64]int64{},
+	}
+}
+
+func (c *custodian) observe(change *ledger.Change) {
+	for _, cell := range change.Cells {
+		c.observeCell(cell.Old, cell.New)
+	}
+	for _, task := range change.Tasks {
+		c.observeTask(task.Old, task.New)
+	}
+	for _, object := range change.Objects {
+		c.observeObject(object.Old, object.New)
+	}
+}
+
+func (c *custodian) observeCell(old, cell *ledgerpb.Cell) {
+	if cell == nil {
+		c.platforms.removeCell(old)
+		c.evacuatingCells.Delete(old.Name)
+		return
+	}
+	if old == nil {
+		c.platforms.addCell(c.state.Cell(cell.Name))
+	}
+	isEvacuating := ledger.IsEvacuating(cell)
+	if isEvacuating == ledger.IsEvacuating(old) && cell.Liveness == old.GetLiveness() && cell.Incarnation == old.GetIncarnation() {
+		return
+	}
+	if isEvacuating {
+		c.evacuatingCells.Insert(cell.Name)
+	} else {
+		c.evacuatingCells.Delete(cell.Name)
+	}
+	c.isEvacuationDue = true
+	for object := range c.state.Cell(cell.Name).Objects() {
+		c.repairs.schedule(object.Id, 0)
+	}
+}
+
+func (c *custodian) observeTask(old, task *ledgerpb.Task) {
+	if task.GetMove() != nil {
+		c.movingTaskIDs.Insert(task.Id)
+	} else if old.GetMove() != nil {
+		c.movingTaskIDs.Delete(old.Id)
+		c.isEvacuationDue = true
+		c.repairs.schedule(old.Id, 0)
+	}
+	if old != nil && task != nil && ledger.NeedsObject(task.Spec) &&
+		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval) {
+		c.updateBandwidthCharge(task.Id)
+		c.repairs.schedule(task.Id, 0)
+	}
+}
+
+func (c *custodian) observeObject(old, object *ledgerpb.Object) {
+	c.countObject(old, -1)
+	c.countObject(object, 1)
+	if object == nil {
+		c.repairs.remove(old.Id)
+		c.updateBandwidthCharge(old.Id)
+		return
+	}
+	c.updateBandwidthCharge(object.Id)
+	switch {
+	case !c.isSettled(object):
+		c.repairs.schedule(object.Id, 0)
+	case object.ExpiresAt != 0:
+		c.repairs.schedule(object.Id, getExpiry(object))
+	default:
+		c.repairs.remove(object.Id)
+	}
+}
+
+// countObject adds object, which may be nil, to the totals, multiplied by sign.
+func (c *custodian) countObject(object *ledgerpb.Object, sign int) {
+	for _, replica := range object.GetReplicas() {
+		if platform := c.findPlatformOf(replica.Cell); platform != nil && replica.Fetching {
+			platform.fetchCount += sign
+			c.repairs.hasFreeSlot = c.repairs.hasFreeSlot || sign < 0
+		}
+	}
+	if object.GetName() != "" {
+		c.artifactBytes[object.Tenant] += int64(sign) * object.ReservedBytes
+		if c.artifactBytes[object.Tenant] == 0 {
+			delete(c.artifactBytes, object.Tenant)
+		}
+	}
+}
+
+// becomeLeader restarts the liveness timers, so that an election fences no cell.
+func (c *custodian) becomeLeader(now int64) {
+	clear(c.heartbeats)
+	clear(c.penalizedUntil)
+	c.leaderSince, c.lastScan = now, now
+}
+
+func (c *custodian) tick(now int64) {
+	if now >= c.lastScan+scanInterval {
+		c.scanLiveness(now)
+		maps.DeleteFunc(c.moveRetryTimes, func(_ uint64, retryTime int64) bool { return retryTime <= now })
+		c.lastScan, c.isEvacuationDue = now, true
+	}
+	if c.isEvacuationDue {
+		c.abortStalledMoves(now)
+		c.isEvacuationDue = false
+		for _, name := range c.evacuatingCells.Keys() {
+			c.evacuate(now, c.state.Cell(name))
+		}
+	}
+	c.repairDueObjects(now)
+}
+
+func (c *custodian) nextWakeTime() int64 {
+	if c.isEvacuationDue || c.repairs.hasFreeSlot {
+		return 0
+	}
+	return min(c.lastScan+scanInterval, c.repairs.getFirstDueTime())
+}
 
 func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Result {
-	return &ledgerpb.Result{}
-}
-
-func (c *custodian) acceptResult(transaction *ledgerpb.Transaction, task *ledgerpb.Task, exit *ledgerpb.ExitReport) ledgerpb.Refusal {
-	return ledgerpb.Refusal_REFUSAL_NONE
-}
-
-func (c *custodian) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
-	return spec.CheckpointInterval
-}
-
-func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool { return true }
-
-func (c *custodian) estimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 { return 0 }
-
-func (c *custodian) startMove(now int64, task *ledgerpb.Task, target placement, reason umbrav1.ReasonCode) bool {
-	return false
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Register:
+		return c.registerAgent(now, kind.Register)
+	case *ledgerpb.Command_Drain:
+		return c.drainCell(now, kind.Drain)
+	case *ledgerpb.Command_RetireCell:
+		return c.retireCell(now, kind.RetireCell)
+	case *ledgerpb.Command_Artifact:
+		return c.changeArtifact(now, kind.Artifact)
+	}
+	cellName := command.GetReport().GetCell()
+	switch kind := command.GetReport().GetKind().(type) {
+	case *ledgerpb.Report_Checkpoint:
+		return c.acknowledgeCheckpoint(now, cellName, kind.Checkpoint)
+	case *ledgerpb.Report_MoveFailure:
+		return c.handleMoveFailure(now, cellName, kind.MoveFailure)
+	case *ledgerpb.Report_Copy:
+		return c.recordCopy(now, cellName, kind.Copy)
+	case *ledgerpb.Report_ReplicaFailure:
+		return c.replaceFailedReplica(now, cellName, kind.ReplicaFailure)
+	}
+	return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "command has no known kind")
 }

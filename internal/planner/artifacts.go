@@ -1,0 +1,78 @@
+package planner
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// uploadRetention is for how many milliseconds an unfinished upload can be resumed.
+	uploadRetention = 24 * 3_600_000
+	// DefaultStorageQuota bounds the bytes of one tenant's artifacts in a shard.
+	DefaultStorageQuota = 1 << 40
+)
+
+func (c *custodian) changeArtifact(now int64, command *ledgerpb.ArtifactCommand) *ledgerpb.Result {
+	old := c.state.FindArtifact(command.Tenant, command.Name)
+	if create := command.GetCreate(); create != nil {
+		return c.createArtifact(now, command, old)
+	}
+	if old == nil {
+		return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q does not exist", command.Name)
+	}
+	object := proto.CloneOf(old)
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.ArtifactCommand_Commit:
+		if old.Content != nil {
+			return &ledgerpb.Result{Object: old}
+		}
+		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
+			c.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, "") == nil {
+			return refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
+		}
+		object.ExpiresAt = now + c.getObjectRetention()
+	case *ledgerpb.ArtifactCommand_PinUntil:
+		if old.Content == nil {
+			return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
+		}
+		if kind.PinUntil <= old.PinnedUntil {
+			return &ledgerpb.Result{Object: old}
+		}
+		object.PinnedUntil = kind.PinUntil
+	case *ledgerpb.ArtifactCommand_Delete:
+		if old.PinnedUntil > now {
+			return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of a task whose deadline is %d s away",
+				command.Name, (old.PinnedUntil-now+999)/1000)
+		}
+		object.Deleted = true
+	}
+	return c.commitObject(now, object)
+}
+
+func (c *custodian) createArtifact(now int64, command *ledgerpb.ArtifactCommand, existing *ledgerpb.Object) *ledgerpb.Result {
+	create := command.GetCreate()
+	if existing != nil {
+		if existing.Digest != create.Digest {
+			return refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other content", command.Name)
+		}
+		return &ledgerpb.Result{Object: existing}
+	}
+	quota := cmp.Or(c.state.Quota(command.Tenant).GetStorageBytes(), c.state.Policy().DefaultQuota.GetStorageBytes(), DefaultStorageQuota)
+	if used := c.artifactBytes[command.Tenant]; used+create.SizeBytes > quota {
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used",
+			create.SizeBytes, used, quota)
+	}
+	object := &ledgerpb.Object{
+		Id: c.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest,
+		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention,
+	}
+	c.addMissingReplicas(now, object, nil, "")
+	if !c.state.AreSufficientHolders(listActiveReplicas(object, ""), "") {
+		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
+	}
+	return c.commitObject(now, object)
+}

@@ -1,0 +1,141 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Periodic checkpoints are admitted by their mean rate, which is the dirty part
+// of the state divided by the interval. A chain crosses one backplane for each
+// replica, so the rate is charged once to the platform of each.
+//
+// A new job may take 2/(n + shareDamping) of what is free in the shared pool,
+// where n counts the charges already there. A lone job thus gets what it asks
+// for, and a full platform converges on near-equal shares without replanning.
+// A second pool, divided in proportion to power, guarantees every job a rate.
+const (
+	sharedPoolPercent     = 75
+	guaranteedPoolPercent = 15
+	shareDamping          = 8
+)
+
+// Checkpoint intervals, in milliseconds, for a task that requests none: a
+// twentieth of its duration, within these bounds.
+const (
+	minDefaultCheckpointInterval = 60_000
+	maxDefaultCheckpointInterval = 600_000
+)
+
+// periodicTraffic sums the charges on one or more backplanes.
+type periodicTraffic struct {
+	bytesPerSecond int64
+	chargeCount    int64
+}
+
+func (t *periodicTraffic) add(bytesPerSecond, sign int64) {
+	t.bytesPerSecond += sign * bytesPerSecond
+	t.chargeCount += sign
+}
+
+// computeShare returns the rate that one more charge may take from backplanes of the given total rate.
+func (t periodicTraffic) computeShare(backplaneRate, backplaneCount int64) int64 {
+	free := backplaneRate/100*sharedPoolPercent - t.bytesPerSecond
+	return 2 * free / (t.chargeCount + shareDamping*backplaneCount)
+}
+
+// bandwidthCharge is what one object adds to the platforms' periodic traffic.
+type bandwidthCharge struct {
+	bytesPerSecond int64
+	platforms      []*backplaneDomain
+}
+
+// updateBandwidthCharge recomputes the charge of the task and object with the given id.
+func (c *custodian) updateBandwidthCharge(id uint64) {
+	c.countCharge(c.bandwidthCharges[id], -1)
+	task, object := c.state.Task(id), c.state.Object(id)
+	if !ledger.IsStarted(task) || object == nil || task.CheckpointInterval == 0 {
+		delete(c.bandwidthCharges, id)
+		return
+	}
+	charge := bandwidthCharge{bytesPerSecond: computeDirtyBytes(task.Spec) * 1000 / task.CheckpointInterval}
+	for _, replica := range object.Replicas {
+		if !replica.Retiring {
+			charge.platforms = append(charge.platforms, c.findPlatformOf(replica.Cell))
+		}
+	}
+	c.bandwidthCharges[id] = charge
+	c.countCharge(charge, 1)
+}
+
+func (c *custodian) countCharge(charge bandwidthCharge, sign int64) {
+	for _, platform := range charge.platforms {
+		platform.traffic.add(charge.bytesPerSecond, sign)
+		c.totalTraffic.add(charge.bytesPerSecond, sign)
+	}
+}
+
+// computeDirtyBytes returns the bytes that a job is expected to rewrite in one checkpoint interval.
+func computeDirtyBytes(spec *ledgerpb.Spec) int64 {
+	return spec.StateBytes / 1000 * spec.DirtyMillionths / 1000
+}
+
+// chooseCheckpointInterval returns the shortest interval, not below the
+// requested one, that the backplanes can afford for a job on cell.
+func (c *custodian) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
+	interval := cmp.Or(spec.CheckpointInterval,
+		min(max(spec.Duration/20, minDefaultCheckpointInterval), maxDefaultCheckpointInterval))
+	dirtyBytes := computeDirtyBytes(spec)
+	if dirtyBytes == 0 {
+		return interval
+	}
+	platform := c.platforms.find(cell.Record.Platform)
+	backplaneRate := platform.getBackplaneRate()
+	rate := platform.traffic.computeShare(backplaneRate, 1)
+	if otherCount := int64(len(c.platforms) - 1); otherCount > 0 {
+		others := periodicTraffic{
+			bytesPerSecond: c.totalTraffic.bytesPerSecond - platform.traffic.bytesPerSecond,
+			chargeCount:    c.totalTraffic.chargeCount - platform.traffic.chargeCount,
+		}
+		rate = min(rate, others.computeShare(backplaneRate*otherCount, otherCount))
+	}
+	platformPower := max(spec.Power, cell.Record.Telemetry.GetRatedPower()*int64(len(platform.cells)))
+	guaranteedRate := backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
+	return max(interval, dirtyBytes*1000/max(rate, guaranteedRate, 1))
+}
+
+// estimateTransferTime returns the milliseconds that byteCount takes on the named cell's backplane.
+func (c *custodian) estimateTransferTime(cellName string, byteCount int64) int64 {
+	if byteCount == 0 {
+		return 0
+	}
+	return byteCount * 1000 / c.findPlatformOf(cellName).getBackplaneRate()
+}
+
+// estimateStagingTime returns the milliseconds that cell needs to receive the
+// task's inputs and checkpoint before a new instance can start there.
+func (c *custodian) estimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {
+	name := cell.Record.Name
+	if ledger.IsStarted(task) && task.Cell == name {
+		return 0
+	}
+	byteCount := sumInputBytes(task.Spec)
+	if content := task.Checkpoint.GetContent(); ledger.HasData(content) &&
+		!c.state.HasCopy(ledger.FindReplica(c.state.Object(task.Id), name)) {
+		byteCount += getContentBytes(content)
+	}
+	return c.estimateTransferTime(name, byteCount)
+}
+
+func sumInputBytes(spec *ledgerpb.Spec) int64 {
+	var byteCount int64
+	for _, input := range spec.Inputs {
+		byteCount += input.SizeBytes
+	}
+	return byteCount
+}
+
+func getContentBytes(content *ledgerpb.Content) int64 {
+	return content.GetStateBytes() + content.GetResultBytes()
+}

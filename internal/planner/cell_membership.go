@@ -1,0 +1,91 @@
+package planner
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// registerAgent connects a cell. An agent that only reconnects commits nothing.
+// One that has restarted gets a new epoch for each instance that it has lost,
+// so it needs no durable record of which epochs it has started.
+func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+	cell := c.state.Cell(registration.Cell)
+	record := &ledgerpb.Cell{Name: registration.Cell, Platform: registration.Platform}
+	if cell != nil {
+		record = copyCell(cell.Record)
+	}
+	if record.Platform != registration.Platform {
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q belongs to platform %q, not %q",
+			record.Name, record.Platform, registration.Platform)
+	}
+	c.heartbeats[record.Name] = now
+	previous := record.Agent
+	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, registration.Agent) {
+		return &ledgerpb.Result{}
+	}
+	record.Agent, record.Liveness = registration.Agent, ledgerpb.Liveness_LIVENESS_CONNECTED
+	if previous == nil || previous.DiskId != record.Agent.GetDiskId() {
+		record.Incarnation++
+	}
+	transaction := c.planner.newTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	if previous != nil && previous.BootId != record.Agent.GetBootId() {
+		transaction.Tasks = c.restartLostInstances(now, cell, registration.Retained)
+	}
+	return c.planner.commitResult(transaction, &ledgerpb.Result{})
+}
+
+// restartLostInstances returns the next revisions of the cell's started tasks
+// that are not in retained. Each keeps its reservation, under a new epoch.
+func (c *custodian) restartLostInstances(now int64, cell *ledger.Cell, retained []*ledgerpb.Instance) []*ledgerpb.Task {
+	var tasks []*ledgerpb.Task
+	for old := range cell.Tasks() {
+		isRetained := slices.ContainsFunc(retained, func(instance *ledgerpb.Instance) bool {
+			return instance.TaskId == old.Id && instance.Epoch == old.Epoch
+		})
+		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && !isRetained {
+			task := copyTask(old)
+			fenceInstance(now, task)
+			c.planner.decide(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func (c *custodian) drainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb.Result {
+	cell := c.state.Cell(command.Cell)
+	if cell == nil {
+		return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", command.Cell)
+	}
+	record := copyCell(cell.Record)
+	record.Draining = command.Draining
+	return c.commitCell(now, record)
+}
+
+func (c *custodian) retireCell(now int64, name string) *ledgerpb.Result {
+	cell := c.state.Cell(name)
+	switch {
+	case cell == nil:
+		return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", name)
+	case ledger.IsDurable(cell.Record):
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q is in service; drain it first", name)
+	case cell.TaskCount() > 0 || cell.ObjectCount() > 0:
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q still has %d tasks and %d copies",
+			name, cell.TaskCount(), cell.ObjectCount())
+	}
+	record := copyCell(cell.Record)
+	record.Deleted = true
+	return c.commitCell(now, record)
+}
+
+func (c *custodian) commitCell(now int64, record *ledgerpb.Cell) *ledgerpb.Result {
+	transaction := c.planner.newTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	return c.planner.commitResult(transaction, &ledgerpb.Result{})
+}

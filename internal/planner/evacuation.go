@@ -1,0 +1,142 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The moves out of a platform form a pipeline. The source serves them in order
+// of attempt, so the link rescues one job after another; the later ones only
+// fill the link while the first is verified or limited by a hot receiver.
+const (
+	minConcurrentMoves = 4
+	maxConcurrentMoves = 64
+	// pipelineDuration is the milliseconds of link time that a full pipeline holds.
+	pipelineDuration = 1_000
+	// handoffMargin is the milliseconds of run time that a move is expected to cost its job.
+	handoffMargin = 2_000
+)
+
+// pipeline summarizes the moves out of one platform.
+type pipeline struct {
+	moveCount int
+	byteCount int64
+	// linkPercent sums the shares of the link that the receivers have heat for.
+	linkPercent int64
+}
+
+func (c *custodian) measurePipeline(now int64, platform *backplaneDomain) pipeline {
+	var total pipeline
+	c.movingTaskIDs.Scan(func(id uint64) bool {
+		task := c.state.Task(id)
+		if len(task.Move.Chain) > 0 && c.state.Cell(task.Cell).Record.Platform == platform.name {
+			total.moveCount++
+			total.byteCount += c.estimateMoveBytes(task)
+			total.linkPercent += c.estimateLinkPercent(now, task.Move)
+		}
+		return true
+	})
+	return total
+}
+
+// estimateLinkPercent returns the share of the link at which the chain's hottest member can receive.
+func (c *custodian) estimateLinkPercent(now int64, move *ledgerpb.Move) int64 {
+	percent := int64(100)
+	for _, name := range move.Chain {
+		cell := c.state.Cell(name)
+		freeHeat := cell.Timeline.At(now).Free().Heat
+		if name == move.Target {
+			freeHeat += move.TransferHeat
+		}
+		percent = min(percent, 100*(freeHeat+1)/(cell.Record.Telemetry.GetTransferHeat()+1))
+	}
+	return percent
+}
+
+func (p pipeline) isFull(backplaneRate int64) bool {
+	return p.moveCount >= maxConcurrentMoves ||
+		p.moveCount >= minConcurrentMoves && p.linkPercent >= 200 && p.byteCount >= backplaneRate*pipelineDuration/1000
+}
+
+// estimateMoveBytes returns the bytes that the source must send to move the task.
+func (c *custodian) estimateMoveBytes(task *ledgerpb.Task) int64 {
+	if ledger.HasData(task.Checkpoint.GetContent()) {
+		return computeDirtyBytes(task.Spec)
+	}
+	return task.Spec.StateBytes
+}
+
+// evacuate re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
+func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
+	var queue []*ledgerpb.Task
+	for _, task := range slices.Collect(cell.Tasks()) {
+		switch {
+		case !ledger.IsStarted(task):
+			_ = c.planner.commit(c.planner.newTransaction(now, c.requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED)))
+		case task.Move == nil && c.moveRetryTimes[task.Id] <= now && c.isConnected(task.Cell):
+			queue = append(queue, task)
+		}
+	}
+	slices.SortStableFunc(queue, c.compareRescueOrder)
+	platform := c.platforms.find(cell.Record.Platform)
+	isFull := c.measurePipeline(now, platform).isFull(platform.getBackplaneRate())
+	for _, task := range queue {
+		if isFull && ledger.NeedsObject(task.Spec) {
+			continue
+		}
+		target, found := c.findEvacuationTarget(now, task)
+		// A failing cell may die at any moment, so a job with nowhere to run is
+		// saved and deferred. On a drained cell it blocks the drain instead.
+		canMove := found || cell.Record.Telemetry.GetDegraded()
+		if canMove && c.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
+			isFull = c.measurePipeline(now, platform).isFull(platform.getBackplaneRate())
+		} else {
+			c.moveRetryTimes[task.Id] = now + 4*scanInterval
+		}
+	}
+}
+
+// compareRescueOrder orders tasks by priority, then by requested work for each byte to send.
+func (c *custodian) compareRescueOrder(a, b *ledgerpb.Task) int {
+	getWorkPerByte := func(task *ledgerpb.Task) int64 {
+		return ledger.ComputeTotalWork(task) / (1 + c.estimateMoveBytes(task))
+	}
+	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(getWorkPerByte(b), getWorkPerByte(a)))
+}
+
+// findEvacuationTarget returns a placement on another cell. It uses only free
+// capacity, so an evacuation never displaces a job and cannot cascade.
+func (c *custodian) findEvacuationTarget(now int64, task *ledgerpb.Task) (placement, bool) {
+	source := c.state.Cell(task.Cell).Record
+	var replicaCells []string
+	for _, replica := range c.state.Object(task.Id).GetReplicas() {
+		if replica.Cell != source.Name && !replica.Retiring {
+			replicaCells = append(replicaCells, replica.Cell)
+		}
+	}
+	isUnusable := func(cell *ledger.Cell) bool { return cell.Record.Name == source.Name }
+	isPenalized := func(cell *ledger.Cell) bool { return isUnusable(cell) || c.penalizedUntil[cell.Record.Name] > now }
+	// A target on the source's platform makes the backplane carry the state twice.
+	isOnSourcePlatform := func(cell *ledger.Cell) bool { return isPenalized(cell) || cell.Record.Platform == source.Platform }
+
+	remainingWork := max(1, ledger.ComputeTotalWork(task)-ledger.EstimateWorkDone(task, now))
+	paddedWork := remainingWork + task.Spec.Power*handoffMargin
+	var best placement
+	for _, isExcluded := range []func(*ledger.Cell) bool{isOnSourcePlatform, isPenalized} {
+		target, found := c.planner.findPlacement(now, task, paddedWork, now, replicaCells, isExcluded)
+		if found && (best.cell == nil || target.profile[0].Start < best.profile[0].Start) {
+			best = target
+		}
+		if best.cell != nil && best.profile[0].Start <= now+handoffMargin {
+			break
+		}
+	}
+	if best.cell != nil {
+		return best, true
+	}
+	return c.planner.findPlacement(now, task, remainingWork, now, replicaCells, isUnusable)
+}

@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A move is aborted after minMoveTimeout milliseconds plus moveTimeoutFactor
+// times the wire time of its own and the earlier moves of its platform. The
+// factor allows for receivers that heat limits to a sixteenth of the link.
+const (
+	minMoveTimeout    = 30_000
+	moveTimeoutFactor = 20
+)
+
+// startMove begins to move a started task to target. Without a target cell, the
+// move only saves the task's state. It reports whether the move has begun.
+func (c *custodian) startMove(now int64, old *ledgerpb.Task, target placement, reason umbrav1.ReasonCode) bool {
+	task := copyTask(old)
+	transaction := c.planner.newTransaction(now, task)
+	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
+	task.Move = move
+	if target.cell != nil {
+		move.Target, move.Reservation = target.cell.Record.Name, target.profile
+	}
+	if ledger.NeedsObject(task.Spec) {
+		object := c.includeObject(transaction, task)
+		if !c.chooseChain(now, object, task) {
+			return false
+		}
+		byteCount := c.measurePipeline(now, c.findPlatformOf(task.Cell)).byteCount + task.Spec.StateBytes + sumInputBytes(task.Spec)
+		move.ExpiresAt += moveTimeoutFactor * c.estimateTransferTime(task.Cell, byteCount)
+		if target.cell != nil {
+			move.TransferHeat = chooseTransferHeat(task, target.cell)
+		}
+	}
+	return c.planner.commit(transaction) == nil
+}
+
+// chooseChain sets the chain of the task's move, and designates its members in
+// object. It prefers cells that already hold the checkpoint. Any other member
+// first fetches it from them, which spares the source's backplane.
+func (c *custodian) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	holders := []string{task.Cell}
+	if task.Move.Target != "" {
+		holders = append(holders, task.Move.Target)
+	}
+	for _, replica := range object.Replicas {
+		if c.state.AreSufficientHolders(holders, task.Cell) {
+			break
+		}
+		extended := append(slices.Clone(holders), replica.Cell)
+		isUseful := len(extended) < ledger.RequiredCopies || c.state.AreSufficientHolders(extended, task.Cell)
+		if isUseful && c.state.HasCopy(replica) && !slices.Contains(holders, replica.Cell) &&
+			ledger.IsSchedulable(c.state.Cell(replica.Cell).Record) && c.penalizedUntil[replica.Cell] <= now {
+			holders = extended
+		}
+	}
+	for !c.state.AreSufficientHolders(holders, task.Cell) {
+		cell := c.chooseHolder(now, object, task, holders)
+		if cell == nil || len(holders) > ledger.RequiredCopies {
+			return false
+		}
+		holders = append(holders, cell.Record.Name)
+	}
+	task.Move.Chain = holders[1:]
+	for _, name := range task.Move.Chain {
+		c.designate(object, c.state.Cell(name).Record)
+	}
+	c.planReplicas(now, object, task)
+	return len(task.Move.Chain) > 0
+}
+
+// chooseTransferHeat returns the heat to reserve for reception on the target: an
+// equal share of the link among the moves of a pipeline, or as much as is free.
+func chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell) int64 {
+	budget := target.Timeline.Clone()
+	ledger.AddReservations(&budget, task, target.Record.Name, 1)
+	freeHeat := budget.MinimumFree(task.Move.StartedAt, task.Move.ExpiresAt).Heat
+	return max(0, min(freeHeat, target.Record.Telemetry.GetTransferHeat()/minConcurrentMoves))
+}
+
+// transferOwnership ends the source's epoch in the transaction that acknowledges
+// its final checkpoint. task is the new record. It returns a refusal, or nil.
+func (c *custodian) transferOwnership(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
+	now, move := transaction.Time, task.Move
+	task.WorkDone, task.WorkTime = task.Checkpoint.WorkDone, now
+	task.MoveCount++
+	if move.Target == "" {
+		c.releaseCell(now, task, move.Reason)
+		return nil
+	}
+	if ledger.HasData(task.Checkpoint.Content) && !slices.Contains(task.Checkpoint.Holders, move.Target) {
+		return refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "target cell %q has not verified the checkpoint", move.Target)
+	}
+	fenceInstance(now, task)
+	task.Cell = move.Target
+	task.Reservation = slices.DeleteFunc(slices.Clone(move.Reservation), func(segment *ledgerpb.Segment) bool { return segment.End <= now })
+	c.planner.decide(now, task, move.Reason)
+	return nil
+}
+
+func (c *custodian) handleMoveFailure(now int64, cellName string, report *ledgerpb.MoveFailureReport) *ledgerpb.Result {
+	task, refusal := c.findInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	if task.Move == nil || task.Move.Attempt != report.MoveAttempt {
+		return &ledgerpb.Result{}
+	}
+	if slices.Contains(task.Move.Chain, report.FailedCell) {
+		c.penalizedUntil[report.FailedCell] = now + penaltyDuration
+	}
+	c.moveRetryTimes[task.Id] = now + scanInterval
+	return c.planner.commitResult(c.planner.newTransaction(now, withoutMove(task)), &ledgerpb.Result{})
+}
+
+// abortStalledMoves resumes the source of each move that has timed out, or that has lost a participant.
+func (c *custodian) abortStalledMoves(now int64) {
+	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(c.state.Cell(name).Record) }
+	for _, id := range c.movingTaskIDs.Keys() {
+		task := c.state.Task(id)
+		move := task.Move
+		if move.ExpiresAt <= now || !c.isConnected(task.Cell) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, isUnavailable) {
+			_ = c.planner.commit(c.planner.newTransaction(now, withoutMove(task)))
+		}
+	}
+}
+
+// withoutMove returns the next revision of old, with its move aborted.
+func withoutMove(old *ledgerpb.Task) *ledgerpb.Task {
+	task := copyTask(old)
+	task.Move = nil
+	return task
+}

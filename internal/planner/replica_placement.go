@@ -1,0 +1,169 @@
+package planner
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// penaltyDuration is for how many milliseconds a cell that failed a transfer is avoided.
+const penaltyDuration = 30_000
+
+// computeReservedBytes returns the storage that each replica of a job reserves:
+// the acknowledged version, its successor in transit, and the inputs.
+func computeReservedBytes(spec *ledgerpb.Spec) int64 { return 2*spec.StateBytes + sumInputBytes(spec) }
+
+// editObject returns a mutable copy of the task's object, or a new one.
+func (c *custodian) editObject(now int64, task *ledgerpb.Task) *ledgerpb.Object {
+	if object := c.state.Object(task.Id); object != nil {
+		return proto.CloneOf(object)
+	}
+	return &ledgerpb.Object{Id: task.Id, Tenant: task.Tenant, ReservedBytes: computeReservedBytes(task.Spec), CreatedAt: now}
+}
+
+func hasStorage(cell *ledger.Cell, byteCount int64) bool {
+	return cell.ReservedStorage+byteCount <= cell.Record.Agent.GetStorageBytes()
+}
+
+// canStore reports whether the task can have its data on cell and on enough
+// other cells, and whether its checkpoint can be restored now.
+func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
+	if !ledger.NeedsObject(task.Spec) {
+		return true
+	}
+	name := cell.Record.Name
+	if object := c.state.Object(task.Id); object != nil {
+		isRestorable := task.Cell == name && ledger.IsStarted(task) || !ledger.HasData(object.Content) || c.hasConnectedHolder(object)
+		return isRestorable && (ledger.FindReplica(object, name) != nil || hasStorage(cell, object.ReservedBytes))
+	}
+	byteCount := computeReservedBytes(task.Spec)
+	if !hasStorage(cell, byteCount) {
+		return false
+	}
+	// An unreachable cell will return or be fenced, so it does not hold up admission.
+	holders := []string{name}
+	for _, platform := range c.platforms {
+		count := 0
+		for _, other := range platform.cells {
+			if count < ledger.RequiredCopies-1 && other != cell && ledger.IsDurable(other.Record) && hasStorage(other, byteCount) {
+				holders, count = append(holders, other.Record.Name), count+1
+			}
+		}
+		if c.state.AreSufficientHolders(holders, name) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *custodian) hasConnectedHolder(object *ledgerpb.Object) bool {
+	return slices.ContainsFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
+		return c.state.HasCopy(replica) && c.isConnected(replica.Cell)
+	})
+}
+
+func (c *custodian) isConnected(cellName string) bool {
+	return c.state.Cell(cellName).Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
+}
+
+// designate makes the cell an active replica of object, a mutable record, in the next transaction.
+func (c *custodian) designate(object *ledgerpb.Object, cell *ledgerpb.Cell) *ledgerpb.Replica {
+	replica := ledger.FindReplica(object, cell.Name)
+	if replica == nil {
+		replica = &ledgerpb.Replica{Cell: cell.Name}
+		object.Replicas = append(object.Replicas, replica)
+	}
+	if replica.Grant == 0 || replica.Incarnation != cell.Incarnation {
+		replica.Grant, replica.Incarnation = c.state.Sequence()+1, cell.Incarnation
+		replica.Verified, replica.Fetching = false, false
+	}
+	replica.Retiring = false
+	return replica
+}
+
+// chooseHolder returns the best cell to add to holders, or nil. task may be nil.
+//
+// The second holder goes on another platform than the first, and the third
+// beside the second, so a chain crosses three backplanes, and the first
+// holder's only once. A job that is pinned to the first holder's platform
+// keeps a copy there instead, as a target for its evacuation.
+func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledgerpb.Task, holders []string) *ledger.Cell {
+	var best *ledger.Cell
+	bestCost := 0
+	platformCount := uint64(len(c.platforms))
+	offset := hashID(object.Id)
+	for index := range platformCount {
+		platform := c.platforms[(offset+index)%platformCount]
+		cost := c.computePlatformCost(platform, task, holders)
+		if best != nil && cost >= bestCost {
+			continue
+		}
+		for cellIndex := range uint64(len(platform.cells)) {
+			cell := platform.cells[(offset/platformCount+cellIndex)%uint64(len(platform.cells))]
+			name := cell.Record.Name
+			if !ledger.IsSchedulable(cell.Record) || slices.Contains(holders, name) ||
+				(ledger.FindReplica(object, name) == nil && !hasStorage(cell, object.ReservedBytes)) {
+				continue
+			}
+			cellCost := cost
+			if c.penalizedUntil[name] > now {
+				cellCost += costPenalized
+			}
+			if best == nil || cellCost < bestCost {
+				best, bestCost = cell, cellCost
+			}
+			if cellCost == cost {
+				break
+			}
+		}
+		if best != nil && bestCost == 0 {
+			break
+		}
+	}
+	return best
+}
+
+// Costs of a holder, in ascending order of severity.
+const (
+	costSuboptimalPlatform = 1 << iota
+	costEvacuatingPlatform
+	costPenalized
+	costNoDiversity
+)
+
+func (c *custodian) computePlatformCost(platform *backplaneDomain, task *ledgerpb.Task, holders []string) int {
+	cost := 0
+	if c.evacuatingCells.Len() > 0 && slices.ContainsFunc(platform.cells, hasJobsToEvacuate) {
+		cost += costEvacuatingPlatform
+	}
+	if len(holders) == 0 {
+		return cost
+	}
+	first, last := c.state.Cell(holders[0]).Record.Platform, c.state.Cell(holders[len(holders)-1]).Record.Platform
+	pinned := task.GetSpec().GetPlatforms()
+	var isPreferred bool
+	switch {
+	case len(holders) == 1 && len(pinned) == 1:
+		isPreferred = platform.name == pinned[0]
+	case len(holders) == 1:
+		isPreferred = platform.name != first && (len(pinned) == 0 || slices.Contains(pinned, platform.name))
+	case first == last && platform.name == first:
+		return cost + costNoDiversity
+	default:
+		isPreferred = first == last || platform.name == last
+	}
+	if !isPreferred {
+		cost += costSuboptimalPlatform
+	}
+	return cost
+}
+
+func hasJobsToEvacuate(cell *ledger.Cell) bool {
+	return cell.JobCount > 0 && ledger.IsEvacuating(cell.Record)
+}
+
+// hashID spreads consecutive ids uniformly, by Fibonacci hashing.
+func hashID(id uint64) uint64 { return (id * 0x9e3779b97f4a7c15) >> 32 }
