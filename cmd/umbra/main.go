@@ -4,26 +4,25 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
 
-// commandConstructors lists the top-level commands.
-var commandConstructors []func() *cobra.Command
+// commandConstructors lists the subcommands of each command. The root's key is "".
+var commandConstructors = map[string][]func() *cobra.Command{}
 
-func registerCommand(constructor func() *cobra.Command) {
-	commandConstructors = append(commandConstructors, constructor)
-}
+// registerCommand adds a top-level command.
+func registerCommand(constructor func() *cobra.Command) { registerSubcommand("", constructor) }
 
-// exitCoder is an error that selects the exit code of the process.
-type exitCoder interface {
-	error
-	ExitCode() int
+// registerSubcommand adds a command below the top-level command parentName.
+func registerSubcommand(parentName string, constructor func() *cobra.Command) {
+	commandConstructors[parentName] = append(commandConstructors[parentName], constructor)
 }
 
 func newRootCommand() *cobra.Command {
@@ -34,22 +33,42 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	for _, constructor := range commandConstructors {
-		root.AddCommand(constructor())
+	for _, constructor := range commandConstructors[""] {
+		command := constructor()
+		for _, subcommandConstructor := range commandConstructors[command.Name()] {
+			command.AddCommand(subcommandConstructor())
+		}
+		root.AddCommand(command)
 	}
+	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
 	return root
+}
+
+// runCommand executes the command line and returns the exit code.
+func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	markRunErrors(root)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	for line := range strings.Lines(describeError(err)) {
+		fmt.Fprintln(stderr, "umbra:", escapeText(strings.TrimSuffix(line, "\n")))
+	}
+	exitCode := getExitCode(err)
+	if exitCode == exitUsage {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return exitCode
 }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := newRootCommand().ExecuteContext(ctx)
+	exitCode := runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 	stop()
-	if err == nil {
-		return
-	}
-	fmt.Fprintln(os.Stderr, "umbra:", err)
-	if coder, ok := errors.AsType[exitCoder](err); ok {
-		os.Exit(coder.ExitCode())
-	}
-	os.Exit(1)
+	os.Exit(exitCode)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 )
 
 // TraceJob is a job of an imported trace, in the trace's own time.
@@ -27,6 +28,9 @@ type ImportOptions struct {
 	// budget. Run times are scaled by one factor to reach it. Zero scales them
 	// like the arrivals.
 	OfferedLoad float64
+	// CopyCount is the number of tasks that each job becomes, so that a trace
+	// can fill a fleet that is larger than its own cluster.
+	CopyCount int
 	// StateScale converts a job's memory to the size of its state.
 	StateScale float64
 }
@@ -36,7 +40,7 @@ func NewImportOptions() ImportOptions {
 	fleet := NewFleet(40, 16)
 	fleet.BackplaneBitsPerSecond = 100e6
 	fleet.Orbits = &Orbits{TimeScale: 60}
-	return ImportOptions{Fleet: fleet, Seed: 1, DurationSeconds: 240, OfferedLoad: 1.2, StateScale: 1e-6}
+	return ImportOptions{Fleet: fleet, Seed: 1, DurationSeconds: 240, OfferedLoad: 1.2, CopyCount: 1, StateScale: 1e-6}
 }
 
 // ConvertTrace returns the jobs of a trace as a scenario. docs/scenarios.md gives the mapping.
@@ -47,6 +51,7 @@ func ConvertTrace(jobs []TraceJob, options ImportOptions) (Scenario, error) {
 	if err := errors.Join(
 		checkRange("duration in seconds", options.DurationSeconds, 20, 366*86400),
 		checkRange("offered load", options.OfferedLoad, 0, 100),
+		checkRange("copy count", float64(options.CopyCount), 1, maxGeneratedTasks/float64(len(jobs))),
 		checkRange("state scale", options.StateScale, 0, 1),
 	); err != nil {
 		return Scenario{}, err
@@ -96,12 +101,12 @@ func (c *traceConverter) calibrate(load, budget float64) error {
 			_, powerWatts, durationSeconds := c.scaleJob(job)
 			total += powerWatts * durationSeconds
 		}
-		return total / budget
+		return total * float64(c.CopyCount) / budget
 	}
 	low, high := -30.0, 30.0
 	if lowest, highest := computeLoad(low), computeLoad(high); !(load >= lowest && load <= highest) {
-		return fmt.Errorf("offered load is %g, but the trace's %d jobs can offer only %.3g to %.3g on this fleet: change the number of cells or the load",
-			load, len(c.jobs), lowest, highest)
+		return fmt.Errorf("offered load is %g, but %d copies of the trace's %d jobs offer %.3g to %.3g on this fleet: change the copies, the cells or the load",
+			load, c.CopyCount, len(c.jobs), lowest, highest)
 	}
 	for high-low > 1e-4 {
 		if middle := (low + high) / 2; computeLoad(middle) < load {
@@ -127,20 +132,29 @@ func (c *traceConverter) scaleJob(job TraceJob) (at, powerWatts, durationSeconds
 func (c *traceConverter) emitTasks(merger *eventMerger) {
 	random, tenants := newRandom(c.Seed, streamTasks), newZipf(3000, 1.1)
 	for _, job := range c.jobs {
-		task := &Submit{TaskKey: job.TaskKey, Priority: job.Priority, StateBytes: int64(job.MemoryBytes * c.StateScale)}
-		task.At, task.PowerWatts, task.DurationSeconds = c.scaleJob(job)
-		task.HeatWatts = new(roundToMillis(0.9 * task.PowerWatts))
-		if task.Tenant == "" {
-			task.Tenant = formatTenantName(tenants.draw(random))
-		}
-		slackFactor := drawUniform(random, 1.5, 3)
-		if job.Priority == PriorityBatch {
-			slackFactor, task.MinPowerWatts = 2*slackFactor, roundToMillis(task.PowerWatts/2)
-		}
-		task.DeadlineSeconds = roundToMillis(min(c.DurationSeconds-task.At-0.001, task.DurationSeconds*slackFactor+3*importMarginSeconds))
-		merger.scheduleApproval(&c.Fleet, task)
-		if !merger.emit(task) {
-			return
+		for copyIndex := range c.CopyCount {
+			task := c.convertJob(job, drawUniform(random, 1.5, 3))
+			if task.Tenant == "" {
+				task.Tenant = formatTenantName(tenants.draw(random))
+			}
+			if c.CopyCount > 1 {
+				task.RequestID += "." + strconv.Itoa(copyIndex)
+			}
+			merger.scheduleApproval(&c.Fleet, task)
+			if !merger.emit(task) {
+				return
+			}
 		}
 	}
+}
+
+func (c *traceConverter) convertJob(job TraceJob, slackFactor float64) *Submit {
+	task := &Submit{TaskKey: job.TaskKey, Priority: job.Priority, StateBytes: int64(job.MemoryBytes * c.StateScale)}
+	task.At, task.PowerWatts, task.DurationSeconds = c.scaleJob(job)
+	task.HeatWatts = new(roundToMillis(0.9 * task.PowerWatts))
+	if job.Priority == PriorityBatch {
+		slackFactor, task.MinPowerWatts = 2*slackFactor, roundToMillis(task.PowerWatts/2)
+	}
+	task.DeadlineSeconds = roundToMillis(min(c.DurationSeconds-task.At-0.001, task.DurationSeconds*slackFactor+3*importMarginSeconds))
+	return task
 }

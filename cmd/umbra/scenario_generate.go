@@ -1,0 +1,92 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+func newScenarioGenerateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "generate",
+		Short:   "Write a synthetic scenario; the same flags give the same file",
+		Example: "  umbra scenario generate wave --seed 7 --output wave.jsonl.gz",
+	}
+	command.AddCommand(
+		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
+		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
+		newCutCommand(), newEvacuationCommand(), newBacklogCommand(),
+	)
+	return command
+}
+
+func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		Example: "  umbra scenario generate " + name + " --platforms 4 --seed 7 --output " + name + ".jsonl.gz",
+	}
+	defaultCellCount, flags := options.Fleet.CountCells(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
+	flags.Float64Var(&options.RequestsPerSecond, "rate", options.RequestsPerSecond, "requests a second; the default scales with the number of cells")
+	flags.Float64Var(&options.OfferedLoad, "load", options.OfferedLoad, "requested energy divided by the power budget")
+	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
+	flags.Var(newWattsValue(&options.MinPowerWatts), "min-power", "power of the smallest task")
+	flags.Var(newFractionValue(&options.StatefulFraction), "stateful", "share of the tasks that have state")
+	flags.Var(newBytesValue(&options.StateBytes), "state", "mean state of a stateful task; 0 for no checkpoint traffic")
+	flags.Var(newSecondsValue(&options.KillLeaderAtSeconds), "kill-leader-at", "crash the leader at this time, for 10s")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) {
+		if !flags.Changed("rate") {
+			options.RequestsPerSecond *= float64(options.Fleet.CountCells()) / float64(defaultCellCount)
+		}
+		return scenario.GenerateWave(options)
+	})
+	return command
+}
+
+func newCutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "cut", Short: "Full cells, and a power cut without notice on every platform at once", Args: cobra.NoArgs,
+		Example: "  umbra scenario generate cut --kill-leader --output cut.jsonl.gz",
+	}
+	options, flags := scenario.NewCutOptions(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.IntVar(&options.JobsPerCell, "jobs-per-cell", options.JobsPerCell, "number of jobs that fill a cell")
+	flags.Float64Var(&options.RequestsPerSecond, "rate", options.RequestsPerSecond, "requests a second")
+	flags.Var(newFractionValue(&options.PowerFactor), "power-factor", "share of the power limit that remains")
+	flags.BoolVar(&options.KillLeader, "kill-leader", false, "crash the leader at the moment of the cut")
+	flags.BoolVar(&options.IsolatePlatform, "isolate", false, "cut p0 off from the servers during the cut")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateCut(options) })
+	return command
+}
+
+func newEvacuationCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "evacuation", Short: "A cell with stateful jobs degrades and then fails", Args: cobra.NoArgs,
+		Example: "  umbra scenario generate evacuation --warm --output evacuation.jsonl",
+	}
+	options, flags := scenario.NewEvacuationOptions(), command.Flags()
+	flags.IntVar(&options.JobCount, "jobs", options.JobCount, "number of jobs on the cell")
+	flags.Var(newBytesValue(&options.StateBytes), "state", "state of each job")
+	flags.Var(newFractionValue(&options.DirtyFraction), "dirty", "share of the state rewritten in a checkpoint interval")
+	flags.BoolVar(&options.Warm, "warm", false, "let periodic checkpoints replicate the state first")
+	flags.BoolVar(&options.Pinned, "pinned", false, "restrict the jobs to the cell's platform")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateEvacuation(options) })
+	return command
+}
+
+func newBacklogCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "backlog", Short: "Tasks are deferred for lack of power until a window opens", Args: cobra.NoArgs,
+		Example: "  umbra scenario generate backlog --forecast --kill-leader --output backlog.jsonl.gz",
+	}
+	options, flags := scenario.NewBacklogOptions(), command.Flags()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.IntVar(&options.TaskCount, "tasks", options.TaskCount, "size of the backlog")
+	flags.Float64Var(&options.FillRequestsPerSecond, "fill-rate", options.FillRequestsPerSecond, "requests a second while the backlog builds")
+	flags.Float64Var(&options.RequestsPerSecond, "rate", options.RequestsPerSecond, "requests a second around the opening")
+	flags.BoolVar(&options.Forecast, "forecast", false, "announce the opening from the start")
+	flags.BoolVar(&options.KillLeader, "kill-leader", false, "crash the leader just before the opening")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateBacklog(options) })
+	return command
+}
