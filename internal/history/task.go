@@ -1,0 +1,134 @@
+package history
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// Revision is a task's record with the commit that wrote it.
+type Revision struct {
+	Position
+	TaskRecord
+}
+
+// Task is everything that a history holds about one task.
+type Task struct {
+	TaskKey
+	// Calls are in order of Invoked, Revisions in commit order and Events in order of Time.
+	Calls     []*Call
+	Revisions []*Revision
+	Events    []*JobEvent
+	// FirstSubmit is the earliest submission of the spec that the cluster took,
+	// or the earliest of all if it took none. It is nil if there was none.
+	FirstSubmit *Call
+}
+
+// taskItem has one field set.
+type taskItem struct {
+	Call     *Call
+	Revision *Revision
+	Event    *JobEvent
+}
+
+func (i *taskItem) getKey() TaskKey {
+	switch {
+	case i.Call != nil:
+		return i.Call.TaskKey
+	case i.Revision != nil:
+		return i.Revision.TaskKey
+	}
+	return i.Event.TaskKey
+}
+
+func assembleTask(items []*taskItem) *Task {
+	task := &Task{TaskKey: items[0].getKey()}
+	for _, item := range items {
+		switch {
+		case item.Call != nil:
+			task.Calls = append(task.Calls, item.Call)
+		case item.Revision != nil:
+			task.Revisions = append(task.Revisions, item.Revision)
+		default:
+			task.Events = append(task.Events, item.Event)
+		}
+	}
+	slices.SortStableFunc(task.Calls, func(a, b *Call) int { return cmp.Compare(a.Invoked, b.Invoked) })
+	slices.SortStableFunc(task.Events, func(a, b *JobEvent) int { return cmp.Compare(a.Time, b.Time) })
+	for _, code := range []string{CodeOK, CodeUnanswered, ""} {
+		if task.FirstSubmit == nil {
+			task.FirstSubmit = findFirst(task.Calls, func(call *Call) bool {
+				return call.Method == MethodSubmit && (code == "" || call.Code == code)
+			})
+		}
+	}
+	return task
+}
+
+// findFirst returns the first value that matches, or nil.
+func findFirst[T any](values []*T, isMatch func(*T) bool) *T {
+	if index := slices.IndexFunc(values, isMatch); index >= 0 {
+		return values[index]
+	}
+	return nil
+}
+
+// GetRevisionAt returns the last revision whose ledger time is at most at, or nil.
+func (t *Task) GetRevisionAt(at time.Duration) (found *Revision) {
+	for _, revision := range t.Revisions {
+		if revision.Time <= at {
+			found = revision
+		}
+	}
+	return found
+}
+
+// taskChecker applies the rules that concern one task.
+type taskChecker struct {
+	*Task
+	run      *Run
+	findings *findingList
+}
+
+func (t *taskChecker) report(rule Rule, at time.Duration, format string, arguments ...any) {
+	t.findings.add(rule, at, t.Tenant+"/"+t.RequestID, format, arguments...)
+}
+
+func (c *checker) checkTasks(items []*taskItem) {
+	for _, group := range groupItems(items, (*taskItem).getKey) {
+		task := assembleTask(group)
+		c.addBookings(task)
+		predatesRun := len(task.Revisions) > 0 && task.Revisions[0].Sequence == 0
+		if c.run.IsShared && (task.FirstSubmit == nil || predatesRun) {
+			continue
+		}
+		rules := &taskChecker{task, &c.run, &c.findings}
+		rules.checkDecisions()
+		rules.checkReplies()
+		rules.checkLinearizability()
+		rules.checkInstances()
+		if task.FirstSubmit != nil {
+			rules.checkDeadline()
+			rules.findAnomalies()
+			c.notifyObserver(func() { c.observer.ObserveTask(task) })
+		}
+	}
+}
+
+// addBookings hands the reservations of each revision to their cells.
+func (c *checker) addBookings(task *Task) {
+	for index, revision := range task.Revisions {
+		until := Position{Sequence: math.MaxUint64, Time: Never}
+		if index+1 < len(task.Revisions) {
+			until = task.Revisions[index+1].Position
+		}
+		addBooking := func(cell string, segments []Segment) {
+			if len(segments) > 0 {
+				c.addCellItem(&cellItem{Cell: cell, Booking: &booking{revision.Position, until, segments}})
+			}
+		}
+		addBooking(revision.Cell, revision.Reservation)
+		addBooking(revision.MoveTarget, revision.MoveReservation)
+	}
+}
