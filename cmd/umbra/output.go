@@ -7,11 +7,14 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 	"unicode"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 // addJSONFlag adds --json to command and its subcommands.
@@ -90,4 +93,30 @@ func escapeText(text string) string {
 		}
 	}
 	return escaped.String()
+}
+
+// formatTime returns a time in UTC to the second, or "" for an unset one.
+func formatTime(timestamp *timestamppb.Timestamp) string {
+	if timestamp == nil {
+		return ""
+	}
+	return timestamp.AsTime().Format(time.RFC3339)
+}
+
+// formatCount returns a count with its noun, as in "1 cell" and "2 cells".
+func formatCount(count int, noun string) string {
+	if count == 1 {
+		return "1 " + noun
+	}
+	return strconv.Itoa(count) + " " + noun + "s"
+}
+
+// formatEnum returns an enum value without its type's prefix, as in "RUNNING", or "" for the zero value.
+func formatEnum(value protoreflect.Enum) string {
+	values := value.Descriptor().Values()
+	if value.Number() == 0 {
+		return ""
+	}
+	prefix := strings.TrimSuffix(string(values.ByNumber(0).Name()), "UNSPECIFIED")
+	return strings.TrimPrefix(fmt.Sprint(value), prefix)
 }

@@ -1,0 +1,74 @@
+package simulator
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+// Serve runs a simulator until ctx ends. On apiListener it serves agents, which
+// present their certificates, and operators, who present their tokens. It sets
+// config.AuthorizeCell and config.AuthorizeOperator.
+func Serve(ctx context.Context, config Config, node *pki.Credentials, apiListener, backplaneListener net.Listener) error {
+	config.AuthorizeCell = AuthorizeAgent
+	config.AuthorizeOperator = newOperatorCheck(auth.NewVerifier(node.Bundle().TokenPublicKey))
+	simulator, err := New(config)
+	if err != nil {
+		return err
+	}
+	server := grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(node.NewPublicServerConfig(func([]string) string { return "h2" }))),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)
+	simulator.RegisterServices(server)
+	ctx, cancel := context.WithCancel(ctx)
+	serveError := make(chan error, 1)
+	go func() {
+		defer cancel()
+		serveError <- server.Serve(apiListener)
+	}()
+	simulator.Run(ctx, backplaneListener)
+	server.Stop()
+	return <-serveError
+}
+
+// AuthorizeAgent returns an error unless the caller's certificate is that of an agent of cell.
+func AuthorizeAgent(ctx context.Context, cell string) error {
+	identity, ok := pki.GetCallerIdentity(ctx)
+	if !ok {
+		return status.Error(codes.Unauthenticated, "the call requires an agent's certificate")
+	}
+	if err := pki.ExpectCell(cell)(identity); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
+}
+
+// newOperatorCheck verifies tokens without the servers, because faults are
+// injected and observed while there is no quorum. It does not see revocations.
+func newOperatorCheck(verifier *auth.Verifier) func(context.Context) error {
+	return func(ctx context.Context) error {
+		var token string
+		if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) == 1 {
+			token, _ = auth.ExtractBearerToken(headers[0])
+		}
+		claims, err := verifier.VerifyToken(token, time.Now())
+		if err != nil {
+			return status.Error(codes.Unauthenticated, err.Error())
+		}
+		if claims.Role != auth.RoleOperator {
+			return status.Errorf(codes.PermissionDenied, "the token's role is %s, expected %s", claims.Role, auth.RoleOperator)
+		}
+		return nil
+	}
+}
