@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // request is the only message that a controller sends on a connection. The
@@ -107,6 +108,25 @@ func (c Controller) SetState(ctx context.Context, state State) error {
 		return err
 	}
 	return conn.Close()
+}
+
+// FindProcessID returns the ID of the process that listens on the socket, even if it is paused.
+func (c Controller) FindProcessID() (int, error) {
+	descriptor, err := syscall.Socket(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC|syscall.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer syscall.Close(descriptor)
+	return withShortPath(c.SocketPath, func(path string) (int, error) {
+		if err := syscall.Connect(descriptor, &syscall.SockaddrUnix{Name: path}); err != nil {
+			return 0, err
+		}
+		credentials, err := syscall.GetsockoptUcred(descriptor, syscall.SOL_SOCKET, syscall.SO_PEERCRED)
+		if err != nil {
+			return 0, err
+		}
+		return int(credentials.Pid), nil
+	})
 }
 
 // Breakpoint holds the first goroutine of a process that reaches a point.
