@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,12 @@ var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed to run")
 	isTracing = flag.Bool("trace", false, "print the log of each run")
 )
+
+func TestMain(m *testing.M) {
+	// A run keeps a few megabytes alive, so the default would collect almost continuously.
+	debug.SetGCPercent(2000)
+	m.Run()
+}
 
 const maxReportedFailures = 20
 
