@@ -3,7 +3,9 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -16,6 +18,18 @@ const (
 	// LogDirectoryName holds the job's bounded stdout and stderr.
 	LogDirectoryName = "logs"
 )
+
+// ErrJobFailed marks an error of Instance.Pause that fails the job's attempt.
+// The agent retries after any other.
+var ErrJobFailed = errors.New("job failed")
+
+// ComputeDirtyShare returns the share of its state that a job is declared to
+// rewrite while it does work microjoules. The share may exceed 1.
+func ComputeDirtyShare(task *ledgerpb.Task, work int64) float64 {
+	spec := task.Spec
+	intervalWork := spec.Power * cmp.Or(spec.CheckpointInterval, task.CheckpointInterval, spec.Duration)
+	return float64(spec.DirtyMillionths) * float64(work) / (1e6 * float64(max(1, intervalWork)))
+}
 
 // Driver starts the instances of one job type. It is safe for concurrent use.
 type Driver interface {

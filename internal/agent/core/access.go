@@ -1,0 +1,62 @@
+package core
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// MayRead reports whether the schedule lets peerCell read an object. An empty
+// peerCell is a server, which may read anything.
+func (c *Cell) MayRead(objectID uint64, peerCell string) bool {
+	return peerCell == "" || ledger.FindReplica(c.findObject(objectID).getRecord(), peerCell) != nil
+}
+
+// BeginPush reports whether the schedule lets peerCell push an object to this
+// cell. If so, nothing of the object is deleted until EndPush, except versions
+// older than the acknowledged one.
+func (c *Cell) BeginPush(objectID uint64, peerCell string) bool {
+	o := c.findObject(objectID)
+	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) ||
+		o.operation != nil && o.operation.Kind == OperationDelete {
+		return false
+	}
+	o.isStored = true
+	o.pushCount++
+	c.store.receptionCount++
+	return true
+}
+
+// GetGrant returns the grant for the receipt of a push in progress, or 0 if the
+// object has been released. The data is deleted only after the grant has ended.
+func (c *Cell) GetGrant(objectID uint64) uint64 {
+	return ledger.FindReplica(c.findObject(objectID).getRecord(), c.config.Name).GetGrant()
+}
+
+// RecordReceived records that a push has delivered a version, which is now verified.
+func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
+	o := c.findObject(objectID)
+	if ledger.CompareVersions(content, o.received) > 0 {
+		o.received = content
+	}
+	if !o.isHeld && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
+		c.invalidateCheck(o)
+	}
+	if j := c.findJob(objectID); j != nil {
+		j.wakeAt = 0
+	}
+}
+
+// EndPush ends a push that BeginPush admitted.
+func (c *Cell) EndPush(objectID uint64) {
+	o := c.findObject(objectID)
+	o.pushCount--
+	c.store.receptionCount--
+	c.queueObject(o)
+}
+
+// SuspectObject records that a read of the object has met corrupt data.
+func (c *Cell) SuspectObject(objectID uint64) {
+	if o := c.findObject(objectID); o != nil {
+		c.suspectObject(o)
+	}
+}

@@ -1,0 +1,251 @@
+// Package core holds the decisions of an agent for one cell: which jobs run at
+// what power, when they checkpoint, how they move, and which data is kept.
+//
+// The package is pure. Records, readings, time and the results of operations go
+// in through the methods of [Cell], and everything else comes out through
+// [Effects], so a seeded simulation runs the production logic.
+//
+// The logic is level-triggered. An input only records a fact and marks what it
+// concerns; [Cell.Advance] then compares the facts with the schedule and acts on
+// the difference. A report counts as accepted only once the schedule shows its
+// effect, and a new session therefore needs no replay.
+//
+// Times are milliseconds on the caller's monotonic clock, unless they are named
+// ledger times. Other units are those of the ledger.
+package core
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Never is the wake time of a cell that waits only for input.
+const Never = math.MaxInt64
+
+const (
+	minRetryDelay = 50
+	maxRetryDelay = 5_000
+)
+
+// Config describes a cell at the start of its agent's process.
+type Config struct {
+	Name string
+	// StoredObjects lists the objects in the cell's chunk store.
+	StoredObjects []uint64
+	// Exits lists the exits that an earlier process saved. Some may be obsolete.
+	Exits []*ledgerpb.ExitReport
+	// ScrubInterval is the time in which every copy is read once. Zero disables scrubbing.
+	ScrubInterval int64
+}
+
+// Cell is the state of one cell's agent. It is not safe for concurrent use.
+// After one or more calls of its other methods, and at NextWakeTime, the caller
+// must call Advance.
+type Cell struct {
+	config  Config
+	effects Effects
+	now     int64
+	wakeAt  int64
+	// clockOffset is the ledger time minus the monotonic time.
+	clockOffset int64
+
+	// isSynchronized holds from a session's full schedule to the session's end.
+	isSynchronized bool
+	sessionEndedAt int64
+	hasSchedule    bool
+	sequence       uint64
+	flags          *agentpb.ScheduleFlags
+
+	lastReportNumber uint64
+	// reporters maps a report's number to the job that awaits its result.
+	reporters map[uint64]*job
+
+	jobs []*job // in order of id
+	// visitedJobs lists the jobs that the current Advance has looked at.
+	visitedJobs []*job
+	// queuedMoveCount counts the moves that are not admitted to the link.
+	queuedMoveCount int
+
+	budget budget
+	store  store
+}
+
+// NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
+func NewCell(config Config, effects Effects) *Cell {
+	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}}
+	c.store.scrubAt, c.store.retryAt = Never, Never
+	for _, id := range config.StoredObjects {
+		c.getObject(id).isStored = true
+	}
+	for _, exit := range config.Exits {
+		c.getJob(exit.Instance.TaskId).restoreExit(exit)
+	}
+	c.config.StoredObjects, c.config.Exits = nil, nil
+	return c
+}
+
+// ListRetained returns the instances to name in a registration: those that have
+// exited, and so remain valid if this process has replaced another.
+func (c *Cell) ListRetained() []*ledgerpb.Instance {
+	var retained []*ledgerpb.Instance
+	for _, j := range c.jobs {
+		if j.phase == phaseExited {
+			retained = append(retained, j.identify())
+		}
+	}
+	return retained
+}
+
+// ApplyUpdate changes the schedule. It ignores an update that would take the
+// schedule back, and a delta that no full schedule has preceded in this session.
+func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
+	if update.Sequence < c.sequence || !update.Full && !c.isSynchronized {
+		return
+	}
+	c.sequence = update.Sequence
+	if update.Full {
+		c.clearSchedule()
+	}
+	if update.Flags != nil || update.Full {
+		c.flags = update.Flags
+		c.wakeJobs()
+		c.queueUnlistedObjects()
+	}
+	for _, task := range update.Tasks {
+		j := c.getJob(task.Id)
+		j.task, j.wakeAt = task, 0
+	}
+	for _, id := range update.RemovedTaskIds {
+		if j := c.findJob(id); j != nil {
+			j.task, j.wakeAt = nil, 0
+		}
+	}
+	for _, record := range update.Objects {
+		c.setObjectRecord(c.getObject(record.Id), record)
+	}
+	for _, id := range update.RemovedObjectIds {
+		if o := c.findObject(id); o != nil {
+			c.setObjectRecord(o, nil)
+		}
+	}
+}
+
+// clearSchedule forgets the records before a full schedule. That schedule shows
+// the effect of every earlier report, so none of them awaits a result any more.
+func (c *Cell) clearSchedule() {
+	c.isSynchronized, c.hasSchedule = true, true
+	clear(c.reporters)
+	for _, j := range c.jobs {
+		j.task, j.report = nil, pendingReport{}
+	}
+	for _, o := range c.store.objects {
+		o.record = nil
+	}
+}
+
+// EndSession records that the session is lost. Jobs keep following their profiles.
+func (c *Cell) EndSession(now int64) {
+	if c.isSynchronized {
+		c.isSynchronized, c.sessionEndedAt = false, now
+		c.wakeJobs()
+	}
+}
+
+// IsSynchronized reports whether the current session has delivered a full schedule.
+func (c *Cell) IsSynchronized() bool { return c.isSynchronized }
+
+// IsPlatformEvacuating reports whether periodic checkpoints must yield the link.
+func (c *Cell) IsPlatformEvacuating() bool { return c.flags.GetPlatformEvacuating() }
+
+// SetClockOffset sets the ledger time minus the monotonic time.
+func (c *Cell) SetClockOffset(offset int64) {
+	if offset != c.clockOffset {
+		c.clockOffset = offset
+		c.wakeJobs()
+	}
+}
+
+// CompleteOperation records the end of an operation that Effects.StartOperation began.
+func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result) {
+	c.now = max(c.now, now)
+	if operation.Task == nil {
+		c.completeObjectOperation(c.findObject(operation.ID), result)
+	} else {
+		c.completeJobOperation(c.findJob(operation.ID), result)
+	}
+}
+
+// Advance acts on the inputs since the previous call, and on the passage of time.
+func (c *Cell) Advance(now int64) {
+	c.now = max(c.now, now)
+	c.advanceObjects()
+	for _, j := range c.jobs {
+		if j.wakeAt <= c.now {
+			c.advanceJob(j)
+		}
+	}
+	c.admitMoves()
+	c.enforceLimits()
+	hasObsoleteJob := false
+	for _, j := range c.visitedJobs {
+		j.isVisited = false
+		c.scheduleWorkWake(j)
+		hasObsoleteJob = hasObsoleteJob || j.isObsolete
+	}
+	clear(c.visitedJobs)
+	c.visitedJobs = c.visitedJobs[:0]
+	if hasObsoleteJob {
+		c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool { return j.isObsolete })
+	}
+	c.advanceObjects()
+	c.wakeAt = min(c.store.scrubAt, c.store.retryAt)
+	for _, j := range c.jobs {
+		c.wakeAt = min(c.wakeAt, j.wakeAt)
+	}
+}
+
+// NextWakeTime returns the time at which Advance is due even without input.
+func (c *Cell) NextWakeTime() int64 { return c.wakeAt }
+
+func (c *Cell) getLedgerTime() int64 { return c.now + c.clockOffset }
+
+func (c *Cell) searchJobs(id uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(c.jobs, id, func(j *job, id uint64) int { return cmp.Compare(j.id, id) })
+}
+
+func (c *Cell) findJob(id uint64) *job {
+	if index, exists := c.searchJobs(id); exists {
+		return c.jobs[index]
+	}
+	return nil
+}
+
+// getJob is findJob, except that it creates a missing job.
+func (c *Cell) getJob(id uint64) *job {
+	index, exists := c.searchJobs(id)
+	if !exists {
+		c.jobs = slices.Insert(c.jobs, index, &job{id: id})
+	}
+	return c.jobs[index]
+}
+
+func (c *Cell) wakeJobs() {
+	for _, j := range c.jobs {
+		j.wakeAt = 0
+	}
+}
+
+// backoff spaces the retries of one piece of work exponentially.
+type backoff struct {
+	failureCount int
+	retryAt      int64
+}
+
+func (b *backoff) recordFailure(now int64) {
+	b.retryAt = now + min(maxRetryDelay, int64(minRetryDelay)<<min(b.failureCount, 16))
+	b.failureCount++
+}

@@ -1,0 +1,271 @@
+package core
+
+import (
+	"encoding/hex"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// commit is a version on its way into the ledger. Checkpoints, the rounds of a
+// move and results all take the same three steps: capture, replicate, report.
+// An instance has at most one commit, which bounds its unacknowledged data.
+type commit struct {
+	purpose    Purpose
+	isCaptured bool
+	// content is nil for an exit without a result.
+	content *ledgerpb.Content
+
+	workDone    int64
+	outputCount uint64
+	// ticket is the last checkpoint request that the version answers.
+	ticket uint64
+
+	// replicas is the object's replicas when replication began; nil before that,
+	// and when it must be repeated.
+	replicas []*ledgerpb.Replica
+	receipts []*ledgerpb.Receipt
+	// bytesSent is what this version cost the source, and priorBytes what the earlier rounds of its move did.
+	bytesSent, priorBytes int64
+}
+
+// RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
+// ticket that Effects.AcknowledgeRequests will name, or 0 if the instance is gone.
+func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (ticket uint64) {
+	j := c.findJob(taskID)
+	if j == nil || j.epoch != epoch {
+		return 0
+	}
+	j.requestTicket++
+	j.wakeAt = 0
+	return j.requestTicket
+}
+
+// scheduleCheckpoint sets the next periodic checkpoint early by a pseudorandom
+// part of the interval, up to 1/jitterDivisor.
+func (j *job) scheduleCheckpoint(now, jitterDivisor int64) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	interval := j.task.CheckpointInterval
+	fraction := int64((j.id*goldenRatio + j.lastSequence) * goldenRatio >> 54)
+	j.checkpointAt = now + interval - interval/jitterDivisor*fraction>>10
+}
+
+func (c *Cell) advanceCommit(j *job) {
+	c.observeAcknowledgement(j)
+	if j.phase == phaseRunning {
+		c.chooseCommit(j)
+	}
+	k := j.commit
+	if k == nil {
+		return
+	}
+	if j.operation != nil {
+		c.cancelStaleReplication(j)
+		return
+	}
+	if !c.isDue(j, j.retry.retryAt) {
+		return
+	}
+	if !k.isCaptured {
+		c.startCapture(j)
+	}
+	switch {
+	case !k.isCaptured:
+	case ledger.HasData(k.content) && k.replicas == nil:
+		c.startReplication(j)
+	default:
+		c.reportCommit(j)
+	}
+}
+
+// observeAcknowledgement drops what Task.Checkpoint covers.
+func (c *Cell) observeAcknowledgement(j *job) {
+	acknowledged := j.task.Checkpoint
+	j.checkpointedWork = acknowledged.GetWorkDone()
+	if stagedCount := j.outputCount - acknowledged.GetOutputCount(); stagedCount < uint64(len(j.outputs)) {
+		j.outputs = j.outputs[uint64(len(j.outputs))-stagedCount:]
+	}
+	k := j.commit
+	if k != nil && k.purpose > PurposePrecopy && k.isCaptured && ledger.CompareVersions(acknowledged.GetContent(), k.content) >= 0 {
+		if k.ticket > j.answeredTicket {
+			j.answeredTicket = k.ticket
+			c.effects.AcknowledgeRequests(j.id, k.ticket)
+		}
+		c.dropCommit(j)
+	}
+}
+
+// chooseCommit begins a checkpoint if one is due and no move is using the link for the job.
+func (c *Cell) chooseCommit(j *job) {
+	isRequested := j.requestTicket > j.answeredTicket
+	switch {
+	case j.move != nil && j.move.isAdmitted:
+	case isRequested && j.commit == nil:
+		j.commit = &commit{purpose: PurposeRequested}
+	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():
+		// The periodic transfer is held back, and the job must not wait behind it.
+		c.dropCommit(j)
+		j.commit = &commit{purpose: PurposeRequested}
+	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
+	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) || !c.isDue(j, j.checkpointAt):
+	case j.workDone == j.checkpointedWork:
+		j.scheduleCheckpoint(c.now, 8)
+		j.wakeBy(j.checkpointAt)
+	default:
+		j.commit = &commit{purpose: PurposePeriodic}
+	}
+}
+
+func (c *Cell) dropCommit(j *job) {
+	if j.commit != nil {
+		c.cancelOperation(j)
+	}
+	j.commit, j.retry = nil, backoff{}
+}
+
+func (c *Cell) startCapture(j *job) {
+	k := j.commit
+	record := c.findObject(j.id).getRecord()
+	if record == nil && ledger.NeedsObject(j.task.Spec) {
+		return
+	}
+	j.lastSequence++
+	k.content = &ledgerpb.Content{Epoch: j.epoch, Sequence: j.lastSequence}
+	k.workDone, k.ticket = j.workDone, j.requestTicket
+	if j.exit != nil {
+		k.workDone = j.exit.WorkDone
+	}
+	j.scheduleCheckpoint(c.now, 8)
+	if record == nil {
+		c.completeCapture(j, Result{Content: k.content})
+		return
+	}
+	c.getObject(j.id).isStored = true
+	c.startJobOperation(j, &Operation{
+		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, MaxBytes: record.ReservedBytes,
+	})
+}
+
+func (c *Cell) completeCapture(j *job, result Result) {
+	k := j.commit
+	switch result.Status {
+	case StatusOK:
+		k.content, k.outputCount, k.isCaptured = result.Content, j.outputCount, true
+		if k.purpose == PurposeResult {
+			c.sealExit(j)
+		} else if k.purpose != PurposePrecopy {
+			c.recordEvent(j, &umbrav1.JobEvent{
+				Kind:              umbrav1.JobEventKind_JOB_EVENT_KIND_CHECKPOINT_CAPTURED,
+				CheckpointVersion: k.content.Sequence, StateDigest: k.content.StateTree, Outputs: j.announceOutputs(),
+			})
+		}
+	case StatusJobFailed:
+		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})
+	default:
+		c.recordLocalFailure(j, result.Message)
+	}
+}
+
+// listChain returns the cells to which the job's commit is copied, in order.
+func (c *Cell) listChain(j *job, record *ledgerpb.Object) []string {
+	var chain []string
+	if j.commit.isPartOfMove() {
+		chain = slices.Clone(j.task.Move.GetChain())
+	} else {
+		for _, replica := range record.GetReplicas() {
+			if !replica.Retiring {
+				chain = append(chain, replica.Cell)
+			}
+		}
+	}
+	return slices.DeleteFunc(chain, func(name string) bool { return name == c.config.Name })
+}
+
+func (k *commit) isPartOfMove() bool {
+	return k.purpose == PurposeHandoff || k.purpose == PurposePrecopy
+}
+
+// isAnyFetching reports whether one of cells is already receiving the object from elsewhere.
+func isAnyFetching(record *ledgerpb.Object, cells []string) bool {
+	return slices.ContainsFunc(cells, func(name string) bool { return ledger.FindReplica(record, name).GetFetching() })
+}
+
+func (c *Cell) startReplication(j *job) {
+	k, record := j.commit, c.findObject(j.id).getRecord()
+	chain := c.listChain(j, record)
+	if record == nil || k.purpose != PurposeResult && isAnyFetching(record, chain) {
+		return
+	}
+	k.replicas = record.Replicas
+	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: k.content, Purpose: k.purpose, Cells: chain})
+}
+
+// cancelStaleReplication stops waiting for a cell that has left the chain.
+func (c *Cell) cancelStaleReplication(j *job) {
+	if j.operation.Kind != OperationReplicate || j.isCancelled {
+		return
+	}
+	chain := c.listChain(j, c.findObject(j.id).getRecord())
+	if slices.ContainsFunc(j.operation.Cells, func(name string) bool { return !slices.Contains(chain, name) }) {
+		c.cancelOperation(j)
+		j.commit.replicas = nil
+	}
+}
+
+func (c *Cell) completeReplication(j *job, operation *Operation, result Result) {
+	k := j.commit
+	k.bytesSent += result.BytesSent
+	if result.Status != StatusOK {
+		k.replicas = nil
+		c.handleUnreadableVersion(j, result)
+		return
+	}
+	own := ledger.FindReplica(&ledgerpb.Object{Replicas: k.replicas}, c.config.Name)
+	k.receipts = append([]*ledgerpb.Receipt{{Cell: c.config.Name, Grant: own.GetGrant()}}, result.Receipts...)
+	for _, name := range operation.Cells {
+		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {
+			c.reportFailedCell(j, name)
+			if k.isPartOfMove() {
+				k.replicas = nil
+				j.retry.recordFailure(c.now)
+				return
+			}
+		}
+	}
+	if k.purpose == PurposePrecopy {
+		c.completePrecopy(j)
+	}
+}
+
+// handleUnreadableVersion captures again if the captured version is lost.
+func (c *Cell) handleUnreadableVersion(j *job, result Result) {
+	if result.Status == StatusLost {
+		c.suspectObject(c.getObject(j.id))
+		if j.phase == phaseExited {
+			c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message, Interrupted: true})
+			return
+		}
+		j.commit.isCaptured = false
+	}
+	c.recordLocalFailure(j, result.Message)
+}
+
+func (j *job) stageOutputs(outputs []*umbrav1.Output) {
+	j.outputs = append(j.outputs, outputs...)
+	j.outputCount += uint64(len(outputs))
+	j.unannouncedOutputCount += len(outputs)
+}
+
+// announceOutputs returns the staged outputs that no job event has named.
+func (j *job) announceOutputs() []*umbrav1.JobEventOutput {
+	var announced []*umbrav1.JobEventOutput
+	firstSequence := j.outputCount - uint64(j.unannouncedOutputCount)
+	for index, output := range j.outputs[len(j.outputs)-j.unannouncedOutputCount:] {
+		digest, _ := hex.DecodeString(output.Digest) // Drivers return hexadecimal digests.
+		announced = append(announced, &umbrav1.JobEventOutput{Sequence: firstSequence + uint64(index), Name: output.Name, Digest: digest})
+	}
+	j.unannouncedOutputCount = 0
+	return announced
+}

@@ -1,0 +1,126 @@
+package core
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Effects receives a cell's outputs. No method blocks or calls back into the cell.
+type Effects interface {
+	// StartOperation begins slow work, whose end is passed to Cell.CompleteOperation.
+	StartOperation(operation *Operation)
+	// CancelOperation asks for an early end. The operation must still be completed.
+	CancelOperation(operation *Operation)
+	// SendReport sends a report on the current session, or drops it if that has ended.
+	SendReport(number uint64, report *ledgerpb.Report)
+	// SetPowerShare sets the fraction of Spec.Power that a task's driver instance may draw.
+	SetPowerShare(taskID uint64, share float64)
+	// SetDraw states the cell's new draw.
+	SetDraw(draw Draw)
+	// RecordEvent states what an instance did. The event's time is not set.
+	RecordEvent(event *umbrav1.JobEvent)
+	// AcknowledgeRequests answers the checkpoint requests of a task up to and including ticket.
+	AcknowledgeRequests(taskID, ticket uint64)
+	// SaveExit persists an exit in the background, for Config.Exits after a restart.
+	SaveExit(exit *ledgerpb.ExitReport)
+	// ForgetExit states that a saved exit is no longer needed.
+	ForgetExit(taskID uint64)
+}
+
+// Draw is what a cell's jobs and transfers may consume.
+type Draw struct {
+	// Power and Heat are the totals of the jobs, in milliwatts.
+	Power, Heat int64
+	// ReceiveRate is the rate, in bytes per second, whose heat fits beside the jobs.
+	ReceiveRate int64
+}
+
+// OperationKind names a type of slow work.
+type OperationKind int
+
+// A task has at most one operation in progress, and so has an object.
+const (
+	// OperationPrepare writes Content to the directories of Task ahead of its arrival.
+	OperationPrepare OperationKind = iota + 1
+	// OperationStart restores Task.Checkpoint and starts a driver instance with a power share of zero.
+	OperationStart
+	// OperationCapture stores the directories of Task as the version that Content names.
+	OperationCapture
+	// OperationReplicate copies Content along the chain Cells.
+	OperationReplicate
+	// OperationStop stops the driver instance of Task, if there is one, and removes its directories.
+	OperationStop
+	// OperationCheck checks that Content is stored and, if so, deletes the older versions.
+	OperationCheck
+	// OperationFetch copies Content from the first of Cells that serves it.
+	OperationFetch
+	// OperationDelete deletes the object.
+	OperationDelete
+)
+
+// Purpose is the reason for a capture or a transfer. A lower value has precedence on the link.
+type Purpose int
+
+const (
+	// PurposeHandoff is the final checkpoint of a move. The job is paused for it.
+	PurposeHandoff Purpose = iota
+	// PurposeResult is the outputs and logs of an instance that has exited. It has no state tree.
+	PurposeResult
+	// PurposePrecopy shrinks the handoff. It need not be consistent, and is never reported.
+	PurposePrecopy
+	// PurposeRequested is a checkpoint for which the job waits.
+	PurposeRequested
+	// PurposeFetch is a copy that the planner has admitted.
+	PurposeFetch
+	// PurposePeriodic is a checkpoint that is due by the interval. It yields to an evacuation.
+	PurposePeriodic
+)
+
+// Operation describes slow work. It is immutable.
+type Operation struct {
+	Kind OperationKind
+	// ID is the task's or the object's id.
+	ID uint64
+	// Task is the task's record when the operation began; nil for an operation on an object.
+	Task    *ledgerpb.Task
+	Content *ledgerpb.Content
+	Purpose Purpose
+	Cells   []string
+	// WorkDone is the job's total work at a capture, in microjoules.
+	WorkDone int64
+	// MaxBytes bounds the data of a capture.
+	MaxBytes int64
+	// Scrub makes a check read every chunk.
+	Scrub bool
+	// IsFinal tells a check that no job will resume from Content.
+	IsFinal bool
+}
+
+// Status classifies the end of an operation.
+type Status int
+
+const (
+	// StatusOK is success.
+	StatusOK Status = iota
+	// StatusFailed is a cancellation, or a fault of the disk or the network. A retry may succeed.
+	StatusFailed
+	// StatusLost means that the local copy of the version is missing or corrupt.
+	StatusLost
+	// StatusJobFailed means that the job cannot start, or exceeds its storage.
+	StatusJobFailed
+)
+
+// Result is the end of an operation.
+type Result struct {
+	Status Status
+	// Message explains a status other than StatusOK.
+	Message string
+	// Content describes the version that was captured, or that a start restored.
+	Content *ledgerpb.Content
+	// Outputs lists the outputs that a capture found newly staged, even if it then failed.
+	Outputs []*umbrav1.Output
+	// Receipts holds one entry for each member of a chain that verified the version.
+	Receipts []*ledgerpb.Receipt
+	// BytesSent counts the bytes that a replication sent to its first hop.
+	BytesSent int64
+}

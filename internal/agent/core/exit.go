@@ -1,0 +1,103 @@
+package core
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// agentExitCode is the exit code of an instance that the agent ends.
+	agentExitCode = -1
+	// After maxLocalFailures consecutive disk faults, an instance that has not
+	// started or cannot store its result is reported as interrupted.
+	maxLocalFailures = 6
+)
+
+// NotifyExit records that a driver instance has ended by itself.
+func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, exitCode int32, failure string) {
+	c.now = max(c.now, now)
+	j := c.findJob(taskID)
+	if j == nil || j.epoch != epoch {
+		return
+	}
+	exit := &ledgerpb.ExitReport{ExitCode: exitCode, Failure: failure}
+	switch j.phase {
+	case phaseStarting:
+		j.exit = exit
+	case phaseRunning:
+		c.exitInstance(j, exit)
+	}
+	j.wakeAt = 0
+}
+
+// exitInstance ends an instance, and begins to commit its result.
+func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
+	c.visitJob(j)
+	c.dropCommit(j)
+	c.dropMove(j)
+	exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), c.getLedgerTime(), j.workDone
+	if j.origin.Spec.Exec == nil {
+		exit.WorkDone = min(exit.WorkDone, getRequestedWork(j.origin))
+	}
+	j.phase, j.exit = phaseExited, exit
+	j.commit = &commit{purpose: PurposeResult}
+	if !ledger.NeedsObject(j.origin.Spec) {
+		c.sealExit(j)
+	}
+}
+
+// abandonInstance ends an instance without a result.
+func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
+	if j.origin == nil {
+		exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), j.exit.ExitedAt, j.exit.WorkDone
+		j.exit, j.commit = exit, &commit{purpose: PurposeResult, isCaptured: true}
+		return
+	}
+	c.exitInstance(j, exit)
+	j.outputs, j.unannouncedOutputCount = nil, 0
+	c.sealExit(j)
+}
+
+// sealExit fixes the content of the exit report, which from now on survives a restart.
+func (c *Cell) sealExit(j *job) {
+	j.commit.isCaptured = true
+	if content := j.commit.content; content != nil {
+		j.exit.Result = &ledgerpb.Checkpoint{Content: content, WorkDone: j.exit.WorkDone, OutputCount: j.outputCount, NewOutputs: j.outputs}
+	}
+	c.effects.SaveExit(j.exit)
+	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED
+	if j.exit.Interrupted {
+		kind = umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED
+	}
+	c.recordEvent(j, &umbrav1.JobEvent{
+		Kind: kind, ExitCode: j.exit.ExitCode, CheckpointVersion: j.commit.content.GetSequence(), Outputs: j.announceOutputs(),
+	})
+}
+
+// restoreExit recreates an exited instance from what Effects.SaveExit saved.
+func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
+	if exit.Instance.Epoch < j.epoch {
+		return
+	}
+	result := exit.Result
+	j.instance = instance{
+		phase: phaseExited, epoch: exit.Instance.Epoch, exit: exit,
+		outputs: result.GetNewOutputs(), outputCount: result.GetOutputCount(),
+		commit: &commit{
+			purpose: PurposeResult, isCaptured: true, content: result.GetContent(),
+			workDone: exit.WorkDone, outputCount: result.GetOutputCount(),
+		},
+	}
+}
+
+// recordLocalFailure handles a fault of this cell's own disk. A running job
+// carries on; one that depends on the disk to proceed is eventually given up.
+func (c *Cell) recordLocalFailure(j *job, message string) {
+	j.retry.recordFailure(c.now)
+	if j.phase != phaseRunning && j.retry.failureCount >= maxLocalFailures {
+		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: message, Interrupted: true})
+	} else {
+		c.reportFailedCell(j, c.config.Name)
+	}
+}

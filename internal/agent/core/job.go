@@ -1,0 +1,264 @@
+package core
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// phase is the lifecycle state of an instance.
+type phase uint8
+
+const (
+	// phaseAbsent: the task has no instance on this cell.
+	phaseAbsent phase = iota
+	// phaseStarting: the instance waits for its checkpoint or its driver.
+	phaseStarting
+	// phaseRunning: the instance follows its profile, which may suspend it.
+	phaseRunning
+	// phaseExited: the instance has ended, and the ledger does not show it yet.
+	phaseExited
+)
+
+// job is everything that the cell has for one task.
+type job struct {
+	id     uint64
+	wakeAt int64
+	// task is nil if the schedule omits the task.
+	task *ledgerpb.Task
+	instance
+
+	operation *Operation
+	// isCancelled is set once the result of operation is no longer of use.
+	isCancelled bool
+	// directoryOwner is the record for which the task's directories were created; nil if it has none.
+	directoryOwner *ledgerpb.Task
+	// prepared is the newest version written to those directories ahead of a move to this cell.
+	prepared *ledgerpb.Content
+
+	isVisited  bool
+	isObsolete bool
+}
+
+// instance is one execution of a task, under one epoch.
+type instance struct {
+	phase phase
+	epoch uint64
+	// origin is the record that created the instance; nil after a restart of the agent.
+	origin *ledgerpb.Task
+
+	// demand is what the profile grants now, and granted is what the sensed limits leave of it.
+	demand, granted load
+	isSuspended     bool
+	// workDone is the total work at workTime.
+	workDone, workTime int64
+	// progressAt is the earliest time of the next progress report.
+	progressAt int64
+
+	// lastSequence numbers the versions. It continues from the restored checkpoint.
+	lastSequence uint64
+	// outputs lists the outputs that are staged and not committed. outputCount
+	// includes them and the committed ones. The last unannouncedOutputCount of
+	// them are in no job event yet.
+	outputs                []*umbrav1.Output
+	outputCount            uint64
+	unannouncedOutputCount int
+	// checkpointedWork is the work that the last acknowledged checkpoint covers.
+	checkpointedWork int64
+	checkpointAt     int64
+	// The job waits for a checkpoint while requestTicket exceeds answeredTicket.
+	requestTicket, answeredTicket uint64
+
+	commit *commit
+	report pendingReport
+	retry  backoff
+	move   *move
+	// exit is set in phaseExited.
+	exit *ledgerpb.ExitReport
+}
+
+func (j *job) identify() *ledgerpb.Instance { return &ledgerpb.Instance{TaskId: j.id, Epoch: j.epoch} }
+
+// wakeBy makes the job due at time, or earlier.
+func (j *job) wakeBy(time int64) { j.wakeAt = min(j.wakeAt, time) }
+
+// isDue reports whether time has come, and otherwise makes the job due then.
+func (c *Cell) isDue(j *job, time int64) bool {
+	if time > c.now {
+		j.wakeBy(time)
+	}
+	return time <= c.now
+}
+
+// isOwner reports whether the schedule gives this cell the task's current epoch.
+func (c *Cell) isOwner(j *job) bool { return ledger.IsStarted(j.task) && j.task.Cell == c.config.Name }
+
+// isCurrent reports whether the schedule shows the job's instance.
+func (c *Cell) isCurrent(j *job) bool { return c.isOwner(j) && j.task.Epoch == j.epoch }
+
+// visitJob brings the job's work up to date. It precedes every change of its power.
+func (c *Cell) visitJob(j *job) {
+	j.workDone += j.granted.power * (c.now - j.workTime)
+	j.workTime = c.now
+	if !j.isVisited {
+		j.isVisited = true
+		c.visitedJobs = append(c.visitedJobs, j)
+	}
+}
+
+func (c *Cell) advanceJob(j *job) {
+	j.wakeAt = Never
+	if !c.hasSchedule {
+		return // Only a schedule tells whether a saved exit is obsolete.
+	}
+	c.visitJob(j)
+	if j.phase != phaseAbsent && !c.isCurrent(j) {
+		c.removeInstance(j)
+	}
+	if j.phase == phaseAbsent {
+		c.advanceAbsentJob(j)
+	}
+	if j.phase == phaseStarting {
+		c.startInstance(j)
+	}
+	if j.phase == phaseRunning && j.task.Spec.Exec == nil && j.workDone >= getRequestedWork(j.task) {
+		j.workDone = getRequestedWork(j.task)
+		c.exitInstance(j, &ledgerpb.ExitReport{})
+	}
+	if j.phase >= phaseRunning {
+		c.followMove(j)
+		c.advanceCommit(j)
+	}
+	c.updateDemand(j)
+}
+
+func getRequestedWork(task *ledgerpb.Task) int64 { return task.Spec.Power * task.Spec.Duration }
+
+// removeInstance ends an instance that the schedule no longer shows, and discards its staged outputs.
+func (c *Cell) removeInstance(j *job) {
+	if j.phase == phaseRunning {
+		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STOPPED})
+	}
+	if j.phase == phaseExited {
+		c.effects.ForgetExit(j.id)
+	}
+	j.phase = phaseAbsent
+	c.setDemand(j, load{})
+	c.grantPower(j, load{})
+	c.cancelOperation(j)
+	c.dropMove(j)
+	delete(c.reporters, j.report.number)
+	j.instance, j.prepared = instance{}, nil
+}
+
+// advanceAbsentJob cleans up after a predecessor, and then creates the instance
+// or prepares for its arrival.
+func (c *Cell) advanceAbsentJob(j *job) {
+	switch {
+	case j.operation != nil:
+		if j.task == nil && j.operation.Kind == OperationPrepare {
+			c.cancelOperation(j)
+		}
+	case j.directoryOwner != nil && (j.task == nil || j.prepared == nil):
+		c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner})
+	case j.task == nil:
+		j.isObsolete = true
+	case c.isOwner(j):
+		restored := j.task.Checkpoint
+		j.instance = instance{
+			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
+			workDone: restored.GetWorkDone(), workTime: c.now, checkpointedWork: restored.GetWorkDone(),
+			lastSequence: restored.GetContent().GetSequence(), outputCount: restored.GetOutputCount(),
+			progressAt: c.now + firstProgressDelay,
+		}
+	default:
+		if newest := c.findObject(j.id).findNewestVersion(); ledger.CompareVersions(newest, j.prepared) > 0 {
+			j.prepared, j.directoryOwner = newest, j.task
+			c.startJobOperation(j, &Operation{Kind: OperationPrepare, Content: newest})
+		}
+	}
+}
+
+func (c *Cell) startInstance(j *job) {
+	content := j.task.Checkpoint.GetContent()
+	switch {
+	case !ledger.NeedsObject(j.task.Spec):
+		c.runInstance(j, content)
+	case j.operation == nil && (!ledger.HasData(content) || c.findObject(j.id).mayRestore(content)) && c.isDue(j, j.retry.retryAt):
+		j.directoryOwner = j.task
+		c.startJobOperation(j, &Operation{Kind: OperationStart})
+	}
+}
+
+func (c *Cell) runInstance(j *job, restored *ledgerpb.Content) {
+	j.phase, j.retry = phaseRunning, backoff{}
+	// The first checkpoints of jobs that start together are spread over half an interval.
+	j.scheduleCheckpoint(c.now, 2)
+	c.recordEvent(j, &umbrav1.JobEvent{
+		Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STARTED, CheckpointVersion: restored.GetSequence(), StateDigest: restored.GetStateTree(),
+	})
+}
+
+func (c *Cell) startJobOperation(j *job, operation *Operation) {
+	operation.ID = j.id
+	if operation.Task == nil {
+		operation.Task = j.task
+	}
+	j.operation, j.isCancelled = operation, false
+	c.effects.StartOperation(operation)
+}
+
+func (c *Cell) cancelOperation(j *job) {
+	if j.operation != nil && !j.isCancelled {
+		j.isCancelled = true
+		c.effects.CancelOperation(j.operation)
+	}
+}
+
+func (c *Cell) completeJobOperation(j *job, result Result) {
+	operation := j.operation
+	j.operation, j.wakeAt = nil, 0
+	if o := c.findObject(j.id); o != nil {
+		c.queueObject(o)
+	}
+	if operation.Kind == OperationStop {
+		j.directoryOwner, j.prepared = nil, nil
+	}
+	if j.phase == phaseAbsent {
+		return
+	}
+	j.stageOutputs(result.Outputs)
+	if j.isCancelled || !c.isCurrent(j) {
+		return
+	}
+	switch operation.Kind {
+	case OperationStart:
+		c.completeStart(j, operation, result)
+	case OperationCapture:
+		c.completeCapture(j, result)
+	case OperationReplicate:
+		c.completeReplication(j, operation, result)
+	}
+}
+
+func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
+	switch result.Status {
+	case StatusOK:
+		c.runInstance(j, result.Content)
+		if j.exit != nil { // The job ended before its start was reported.
+			c.exitInstance(j, j.exit)
+		}
+	case StatusLost:
+		c.markLost(c.getObject(j.id), operation.Task.Checkpoint.GetContent())
+		j.retry.recordFailure(c.now)
+	case StatusJobFailed:
+		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})
+	case StatusFailed:
+		c.recordLocalFailure(j, result.Message)
+	}
+}
+
+func (c *Cell) recordEvent(j *job, event *umbrav1.JobEvent) {
+	event.Cell, event.Tenant, event.RequestId, event.Epoch = c.config.Name, j.origin.Tenant, j.origin.RequestId, j.epoch
+	c.effects.RecordEvent(event)
+}

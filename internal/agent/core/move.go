@@ -1,0 +1,156 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+)
+
+const (
+	// maxPrecopyRounds bounds the copies made while the job runs.
+	maxPrecopyRounds = 3
+	// handoffBudget is the link time that the last delta should take at most.
+	handoffBudget = 200
+	// Admitted moves hold about linkWindow of unsent data, so that the captures
+	// and syncs of some overlap with the transfers of others.
+	linkWindow       = 500
+	minAdmittedMoves = 2
+	maxAdmittedMoves = 16
+	// maxDisconnectedPause outlasts a failover.
+	maxDisconnectedPause = 3_000
+)
+
+// move is the source's side of one move attempt.
+//
+// A move waits in a queue, ordered by attempt, until the link has room for it.
+// It then copies the state while the job runs, pauses the job, and commits the
+// last delta. The job stays paused until the record changes: a transfer of the
+// epoch removes the instance, and an abort removes only the move.
+type move struct {
+	attempt    uint64
+	isAdmitted bool
+	isPaused   bool
+	// isReported is set once the handoff has been reported, and so has left the link.
+	isReported bool
+	roundCount int
+	// unsentBytes estimates what the next round must send.
+	unsentBytes int64
+}
+
+func (j *job) isPausedForMove() bool { return j.move != nil && j.move.isPaused }
+
+// followMove makes the job's move that of its record.
+func (c *Cell) followMove(j *job) {
+	attempt := j.task.Move.GetAttempt()
+	// A handoff that was never reported cannot commit, so a job that is cut off may run on.
+	isCutOff := j.isPausedForMove() && !j.move.isReported && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
+	if j.move != nil && j.move.attempt != attempt || isCutOff {
+		if j.move.isPaused {
+			c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
+		}
+		if j.move.isAdmitted {
+			c.dropCommit(j)
+		}
+		c.dropMove(j)
+	}
+	if j.move == nil && attempt != 0 && j.phase == phaseRunning {
+		j.move = &move{attempt: attempt}
+		c.queuedMoveCount++
+	}
+}
+
+func (c *Cell) dropMove(j *job) {
+	if j.move != nil && !j.move.isAdmitted {
+		c.queuedMoveCount--
+	}
+	j.move = nil
+}
+
+// admitMoves starts queued moves while the link has room.
+func (c *Cell) admitMoves() {
+	if c.queuedMoveCount == 0 || !c.isSynchronized {
+		return
+	}
+	var queued []*job
+	admittedCount, unsentBytes := 0, int64(0)
+	for _, j := range c.jobs {
+		switch m := j.move; {
+		case m == nil:
+		case !m.isAdmitted:
+			queued = append(queued, j)
+		case !m.isReported && j.retry.failureCount == 0 && j.operation != nil:
+			admittedCount++
+			unsentBytes += m.unsentBytes
+		}
+	}
+	slices.SortStableFunc(queued, func(a, b *job) int { return cmp.Compare(a.move.attempt, b.move.attempt) })
+	for _, j := range queued {
+		if ledger.NeedsObject(j.task.Spec) {
+			hasRoom := admittedCount < minAdmittedMoves || admittedCount < maxAdmittedMoves && unsentBytes < c.countLinkBytes(linkWindow)
+			if !hasRoom || isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
+				continue
+			}
+			admittedCount++
+		}
+		c.admitMove(j)
+		unsentBytes += j.move.unsentBytes
+	}
+}
+
+func (c *Cell) admitMove(j *job) {
+	c.visitJob(j)
+	c.dropCommit(j)
+	c.queuedMoveCount--
+	m := j.move
+	m.isAdmitted, m.unsentBytes = true, c.estimateUnsentBytes(j)
+	// A copy is wasted on a job that rewrites its state about as fast as the link carries it.
+	linkTime := m.unsentBytes * 1000 / max(1, c.budget.reading.LinkRate)
+	isConverging := 2*estimateDirtyBytes(j, j.granted.power*linkTime) <= m.unsentBytes
+	c.beginRound(j, ledger.NeedsObject(j.task.Spec) && isConverging)
+	c.advanceJob(j)
+}
+
+// completePrecopy begins another round while that is likely to shorten the pause much.
+func (c *Cell) completePrecopy(j *job) {
+	c.visitJob(j)
+	m, previous := j.move, j.commit
+	m.unsentBytes = estimateDirtyBytes(j, j.workDone-previous.workDone)
+	c.beginRound(j, m.roundCount < maxPrecopyRounds && m.unsentBytes > c.countLinkBytes(handoffBudget) && 2*m.unsentBytes <= previous.bytesSent)
+	j.commit.priorBytes = previous.priorBytes + previous.bytesSent
+}
+
+func (c *Cell) beginRound(j *job, isPrecopy bool) {
+	j.retry = backoff{}
+	if isPrecopy {
+		j.move.roundCount++
+		j.commit = &commit{purpose: PurposePrecopy}
+		return
+	}
+	j.move.isPaused = true
+	j.commit = &commit{purpose: PurposeHandoff}
+	c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED, ForMove: true})
+}
+
+// estimateUnsentBytes returns the bytes that the least current member of the move's chain lacks.
+func (c *Cell) estimateUnsentBytes(j *job) int64 {
+	record := c.findObject(j.id).getRecord()
+	for _, name := range j.task.Move.Chain {
+		if !ledger.HasData(record.GetContent()) || !ledger.FindReplica(record, name).GetVerified() {
+			return j.task.Spec.StateBytes
+		}
+	}
+	return estimateDirtyBytes(j, j.workDone-j.checkpointedWork)
+}
+
+// estimateDirtyBytes returns how much of its state the job rewrites while it does work.
+func estimateDirtyBytes(j *job, work int64) int64 {
+	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(j.task.Spec.StateBytes))
+}
+
+// countLinkBytes returns what the link carries in duration.
+func (c *Cell) countLinkBytes(duration int64) int64 {
+	return c.budget.reading.LinkRate * duration / 1000
+}

@@ -1,0 +1,305 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// maxLocalOperations bounds the checks and deletions in progress, of which a
+// full schedule may cause thousands.
+const maxLocalOperations = 4
+
+// store is the cell's view of its chunk store.
+type store struct {
+	objects []*object // in order of id
+	// queue lists the objects to look at, in the order in which they changed.
+	queue               []*object
+	localOperationCount int
+	// receptionCount counts the fetches and accepted pushes in progress.
+	receptionCount int
+	// retryAt is the earliest retry of any object.
+	retryAt int64
+	scrubAt int64
+	// scrubbedID is the object that the scrubber chose last.
+	scrubbedID uint64
+}
+
+// object is everything that the cell has for one object.
+type object struct {
+	id uint64
+	// record is nil if the schedule omits the object, and replica is its entry for this cell.
+	record  *ledgerpb.Object
+	replica *ledgerpb.Replica
+	// isStored is set if the chunk store may hold something of the object.
+	isStored bool
+	// checked is the version last looked for, and isHeld tells whether it was there.
+	checked *ledgerpb.Content
+	isHeld  bool
+	// isSuspect is set while only a scrub can show that a version is intact.
+	isSuspect  bool
+	scrubbedAt int64
+	// received is the newest version that a peer has pushed.
+	received  *ledgerpb.Content
+	pushCount int
+
+	operation   *Operation
+	isCancelled bool
+	isQueued    bool
+	retry       backoff
+}
+
+func (c *Cell) searchObjects(id uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(c.store.objects, id, func(o *object, id uint64) int { return cmp.Compare(o.id, id) })
+}
+
+func (c *Cell) findObject(id uint64) *object {
+	if index, exists := c.searchObjects(id); exists {
+		return c.store.objects[index]
+	}
+	return nil
+}
+
+// getObject is findObject, except that it creates a missing object.
+func (c *Cell) getObject(id uint64) *object {
+	index, exists := c.searchObjects(id)
+	if !exists {
+		c.store.objects = slices.Insert(c.store.objects, index, &object{id: id, scrubbedAt: c.now})
+	}
+	return c.store.objects[index]
+}
+
+// getRecord returns the record of o, which may be nil.
+func (o *object) getRecord() *ledgerpb.Object {
+	if o == nil {
+		return nil
+	}
+	return o.record
+}
+
+// mayRestore reports whether content is stored as far as the cell knows. o may be nil.
+func (o *object) mayRestore(content *ledgerpb.Content) bool {
+	if o.getRecord() == nil {
+		return false
+	}
+	if o.checked != nil && ledger.CompareVersions(o.checked, content) == 0 {
+		return o.isHeld
+	}
+	return o.replica.GetVerified()
+}
+
+// findNewestVersion returns the newest version that is stored, or nil. o may be nil.
+func (o *object) findNewestVersion() *ledgerpb.Content {
+	if o == nil {
+		return nil
+	}
+	if o.isHeld && ledger.CompareVersions(o.checked, o.received) > 0 {
+		return o.checked
+	}
+	return o.received
+}
+
+func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
+	o.record, o.replica, o.retry = record, ledger.FindReplica(record, c.config.Name), backoff{}
+	c.queueObject(o)
+	if j := c.findJob(o.id); j != nil {
+		// New replicas may be what a failed commit was waiting for.
+		j.wakeAt, j.retry.retryAt = 0, 0
+	}
+	if c.store.scrubAt == Never {
+		c.scheduleScrub()
+	}
+}
+
+func (c *Cell) queueObject(o *object) {
+	if !o.isQueued {
+		o.isQueued = true
+		c.store.queue = append(c.store.queue, o)
+	}
+}
+
+func (c *Cell) queueUnlistedObjects() {
+	for _, o := range c.store.objects {
+		if o.record == nil {
+			c.queueObject(o)
+		}
+	}
+}
+
+func (c *Cell) advanceObjects() {
+	s := &c.store
+	if s.retryAt <= c.now {
+		s.retryAt = Never
+		for _, o := range s.objects {
+			if o.retry.failureCount > 0 {
+				c.queueObject(o)
+			}
+		}
+	}
+	if s.scrubAt <= c.now {
+		c.scrubNextObject()
+	}
+	for len(s.queue) > 0 && s.localOperationCount < maxLocalOperations {
+		o := s.queue[0]
+		s.queue[0], s.queue, o.isQueued = nil, s.queue[1:], false
+		c.advanceObject(o)
+	}
+}
+
+func (c *Cell) advanceObject(o *object) {
+	content := o.record.GetContent()
+	switch {
+	case o.operation != nil:
+		isUseless := o.record == nil || !o.replica.GetFetching() || ledger.CompareVersions(content, o.operation.Content) != 0
+		if o.operation.Kind == OperationFetch && isUseless && !o.isCancelled {
+			o.isCancelled = true
+			c.effects.CancelOperation(o.operation)
+		}
+	case o.retry.retryAt > c.now:
+		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
+	case o.record == nil:
+		c.releaseObject(o)
+	case !ledger.HasData(content):
+	case !isSameContent(o.checked, content):
+		// A copy that the ledger does not count must be read before the cell claims it.
+		c.startObjectOperation(o, &Operation{
+			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(), IsFinal: o.record.ExpiresAt != 0,
+		})
+	case o.isHeld != o.replica.GetVerified() || o.isHeld && o.replica.GetFetching():
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
+			ObjectId: o.id, Grant: o.replica.GetGrant(), Epoch: content.Epoch, Sequence: content.Sequence, Verified: o.isHeld,
+		}}})
+		// The report is repeated until a new record arrives.
+		o.retry.failureCount = max(o.retry.failureCount, 5)
+		o.retry.recordFailure(c.now)
+		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
+	case o.replica.GetFetching():
+		o.isStored = true
+		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
+	}
+}
+
+// isSameContent reports whether a, which may be nil, has the version and the trees of b.
+func isSameContent(a, b *ledgerpb.Content) bool {
+	return a != nil && ledger.CompareVersions(a, b) == 0 && len(a.StateTree) == len(b.StateTree)
+}
+
+// listHolders returns the other cells with a verified copy. Retiring ones come
+// last, because their link may be carrying an evacuation.
+func (c *Cell) listHolders(o *object) []string {
+	var holders, retiring []string
+	for _, replica := range o.record.Replicas {
+		if replica.Verified && replica.Cell != c.config.Name && replica.Retiring {
+			retiring = append(retiring, replica.Cell)
+		} else if replica.Verified && replica.Cell != c.config.Name {
+			holders = append(holders, replica.Cell)
+		}
+	}
+	slices.Reverse(holders) // The task's own cell, whose link is the busiest, is usually first.
+	return append(holders, retiring...)
+}
+
+// releaseObject deletes an object that a committed schedule omits, once nothing writes to it.
+func (c *Cell) releaseObject(o *object) {
+	if j := c.findJob(o.id); !c.hasSchedule || o.pushCount > 0 || j != nil && j.operation != nil {
+		return
+	}
+	if !o.isStored {
+		index, _ := c.searchObjects(o.id)
+		c.store.objects = slices.Delete(c.store.objects, index, index+1)
+	} else if !c.flags.GetRetainUnlisted() {
+		o.checked, o.received, o.isHeld = nil, nil, false
+		c.startObjectOperation(o, &Operation{Kind: OperationDelete})
+	}
+}
+
+func (c *Cell) startObjectOperation(o *object, operation *Operation) {
+	operation.ID, o.operation, o.isCancelled = o.id, operation, false
+	c.countOperation(operation, 1)
+	c.effects.StartOperation(operation)
+}
+
+func (c *Cell) countOperation(operation *Operation, delta int) {
+	if operation.Kind == OperationFetch {
+		c.store.receptionCount += delta
+	} else {
+		c.store.localOperationCount += delta
+	}
+}
+
+func (c *Cell) completeObjectOperation(o *object, result Result) {
+	operation := o.operation
+	o.operation = nil
+	c.countOperation(operation, -1)
+	c.queueObject(o)
+	if j := c.findJob(o.id); j != nil {
+		j.wakeAt = 0
+	}
+	switch {
+	case operation.Kind == OperationDelete && result.Status == StatusOK:
+		o.isStored, o.isSuspect = false, false
+	case operation.Kind == OperationCheck && o.isCancelled:
+	case operation.Kind == OperationCheck && result.Status == StatusLost:
+		o.checked, o.isHeld = operation.Content, false
+		o.isSuspect = o.isSuspect || operation.Scrub && o.replica.GetVerified()
+	case operation.Kind == OperationCheck && result.Status == StatusOK:
+		o.checked, o.isHeld = operation.Content, true
+		o.isSuspect = o.isSuspect && !operation.Scrub
+	case operation.Kind == OperationFetch && result.Status == StatusOK:
+		o.checked, o.isHeld = operation.Content, true
+	case !o.isCancelled:
+		o.retry.recordFailure(c.now)
+		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
+			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{ReplicaFailure: &ledgerpb.ReplicaFailureReport{
+				ObjectId: o.id, FailedCell: c.config.Name,
+			}}})
+		}
+	}
+}
+
+// markLost records that content could not be read.
+func (c *Cell) markLost(o *object, content *ledgerpb.Content) {
+	c.suspectObject(o)
+	o.checked, o.isHeld = content, false
+}
+
+// suspectObject has the object scrubbed before its copy counts again.
+func (c *Cell) suspectObject(o *object) {
+	o.isSuspect = true
+	c.invalidateCheck(o)
+}
+
+// invalidateCheck makes the cell look for the acknowledged version again.
+func (c *Cell) invalidateCheck(o *object) {
+	o.checked, o.isHeld = nil, false
+	if o.operation != nil && o.operation.Kind == OperationCheck {
+		o.isCancelled = true
+	}
+	c.queueObject(o)
+}
+
+// scrubNextObject has one object scrubbed, in rotation.
+func (c *Cell) scrubNextObject() {
+	s := &c.store
+	if len(s.objects) > 0 {
+		index, _ := c.searchObjects(s.scrubbedID + 1)
+		o := s.objects[index%len(s.objects)]
+		s.scrubbedID = o.id
+		if o.isHeld && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
+			o.scrubbedAt = c.now
+			c.suspectObject(o)
+		}
+	}
+	c.scheduleScrub()
+}
+
+func (c *Cell) scheduleScrub() {
+	// The delay is capped, because it was computed for fewer objects than there may soon be.
+	const maxDelay = 60_000
+	c.store.scrubAt = Never
+	if count := int64(len(c.store.objects)); count > 0 && c.config.ScrubInterval > 0 {
+		c.store.scrubAt = c.now + min(maxDelay, max(1, c.config.ScrubInterval/count))
+	}
+}

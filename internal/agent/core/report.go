@@ -1,0 +1,138 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// reportTimeout is how long a report may lack a result before it is sent again.
+	reportTimeout = 10_000
+	// The planner has firstProgressDelay to follow a change before a job reports its progress.
+	firstProgressDelay = 100
+	progressInterval   = 1_000
+)
+
+// pendingReport is a checkpoint or exit report that awaits its result. A job has
+// at most one, because the outputs in a report extend the last accepted one.
+type pendingReport struct {
+	number    uint64
+	expiresAt int64
+	commit    *commit
+}
+
+// sendReport sends report if a session exists, and returns its number.
+func (c *Cell) sendReport(report *ledgerpb.Report) uint64 {
+	c.lastReportNumber++
+	if c.isSynchronized {
+		report.Cell = c.config.Name
+		c.effects.SendReport(c.lastReportNumber, report)
+	}
+	return c.lastReportNumber
+}
+
+// ApplyResult records that the planner has answered a report. The updates that
+// precede the result show whether it was accepted, so the refusal is not needed:
+// a commit that they do not cover is replicated and reported again.
+func (c *Cell) ApplyResult(now int64, number uint64) {
+	c.now = max(c.now, now)
+	j := c.reporters[number]
+	if j == nil {
+		return
+	}
+	delete(c.reporters, number)
+	if k := j.report.commit; k == j.commit {
+		k.replicas = nil
+		j.retry.recordFailure(c.now)
+	}
+	j.report, j.wakeAt = pendingReport{}, 0
+}
+
+func (c *Cell) reportCommit(j *job) {
+	if !c.isSynchronized || !c.isDue(j, j.report.expiresAt) {
+		return
+	}
+	delete(c.reporters, j.report.number)
+	k := j.commit
+	var checkpoint *ledgerpb.Checkpoint
+	if k.content != nil && (j.exit == nil || j.exit.Result != nil) {
+		checkpoint = &ledgerpb.Checkpoint{
+			Content: k.content, WorkDone: k.workDone, OutputCount: k.outputCount, NewOutputs: slices.Clip(j.outputs),
+		}
+	}
+	report := &ledgerpb.Report{}
+	if exit := j.exit; exit != nil {
+		report.Kind = &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
+			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
+			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: k.receipts,
+		}}
+	} else {
+		request := &ledgerpb.CheckpointReport{Instance: j.identify(), Checkpoint: checkpoint, Receipts: k.receipts, TransferredBytes: k.priorBytes + k.bytesSent}
+		if k.purpose == PurposeHandoff {
+			request.MoveAttempt = j.move.attempt
+			j.move.isReported = true
+		}
+		report.Kind = &ledgerpb.Report_Checkpoint{Checkpoint: request}
+	}
+	j.report = pendingReport{number: c.sendReport(report), expiresAt: c.now + reportTimeout, commit: k}
+	c.reporters[j.report.number] = j
+	j.wakeBy(j.report.expiresAt)
+}
+
+// reportFailedCell tells the planner that a cell did not store the job's commit.
+// The report needs no result, because a retry that fails repeats it. Outside a
+// move, the first failure is only retried.
+func (c *Cell) reportFailedCell(j *job, name string) {
+	if j.commit != nil && j.commit.isPartOfMove() {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveFailure{MoveFailure: &ledgerpb.MoveFailureReport{
+			Instance: j.identify(), MoveAttempt: j.move.attempt, FailedCell: name,
+		}}})
+	} else if j.retry.failureCount > 0 {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{ReplicaFailure: &ledgerpb.ReplicaFailureReport{
+			ObjectId: j.id, FailedCell: name,
+		}}})
+	}
+}
+
+// scheduleWorkWake makes the job due when its work ends, and reports its
+// progress if the reservation will end first. It follows the grant of power.
+func (c *Cell) scheduleWorkWake(j *job) {
+	if j.phase != phaseStarting && j.phase != phaseRunning || j.isPausedForMove() {
+		return
+	}
+	remainingWork := getRequestedWork(j.task) - j.workDone
+	if j.task.Spec.Exec != nil {
+		remainingWork += j.task.ExtraWork
+	}
+	if power := j.granted.power; power > 0 && remainingWork > 0 {
+		j.wakeBy(c.now + (remainingWork+power-1)/power)
+	}
+	isFallingBehind := j.phase == phaseStarting || j.granted != j.demand
+	if !c.isSynchronized || !c.needsProgressReport(j, remainingWork) {
+		if isFallingBehind && c.isSynchronized {
+			j.wakeBy(c.now + firstProgressDelay*5)
+		}
+		return
+	}
+	if c.isDue(j, j.progressAt) {
+		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{
+			Instance: j.identify(), WorkDone: j.workDone, Time: c.getLedgerTime(),
+		}}})
+		j.progressAt = c.now + progressInterval
+		j.wakeBy(j.progressAt)
+	}
+}
+
+// needsProgressReport reports whether the reservation is too short and the
+// planner does not know it, or not by how much.
+func (c *Cell) needsProgressReport(j *job, remainingWork int64) bool {
+	if remainingWork <= 0 {
+		return true // An exec job overruns.
+	}
+	ledgerTime := c.getLedgerTime()
+	shortfall := remainingWork - ledger.SumWork(j.task.Reservation, ledgerTime, Never)
+	overestimate := ledger.EstimateWorkDone(j.task, ledgerTime) - j.workDone
+	return shortfall > 0 && (overestimate >= shortfall || overestimate > j.task.Spec.Power*progressInterval)
+}
