@@ -12,6 +12,19 @@ import (
 
 const temporarySuffix = ".tmp"
 
+// DiskFaults makes a store's disk full or slow in fault tests.
+type DiskFaults interface {
+	// CheckWrite is called before each write, which fails with its error.
+	CheckWrite() error
+	// DelaySync is called before each sync of a file.
+	DelaySync()
+}
+
+type noFaults struct{}
+
+func (noFaults) CheckWrite() error { return nil }
+func (noFaults) DelaySync()        {}
+
 // createTemporaryFile creates a file in directory, and directory if necessary.
 func createTemporaryFile(directory string) (*os.File, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {

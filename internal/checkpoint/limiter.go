@@ -29,6 +29,7 @@ type rank struct {
 type Limiter struct {
 	mutex          sync.Mutex
 	bytesPerSecond float64
+	maxPriority    Priority
 	tokens         float64 // negative after a grant that has not been paid for
 	refilledAt     time.Time
 	waiters        []*waiter // in arrival order
@@ -43,7 +44,7 @@ type waiter struct {
 
 // NewLimiter returns a limiter with the given rate. See [Limiter.SetRate].
 func NewLimiter(bytesPerSecond float64) *Limiter {
-	return &Limiter{bytesPerSecond: bytesPerSecond, refilledAt: time.Now()}
+	return &Limiter{bytesPerSecond: bytesPerSecond, maxPriority: math.MaxInt64, refilledAt: time.Now()}
 }
 
 // SetRate changes the rate at once, for waiters too. A rate of 0 blocks every
@@ -53,6 +54,15 @@ func (l *Limiter) SetRate(bytesPerSecond float64) {
 	defer l.mutex.Unlock()
 	l.refill()
 	l.bytesPerSecond = bytesPerSecond
+	l.dispatch()
+}
+
+// SetMaxPriority blocks every transfer with a higher priority value, without
+// failing it, until the limit is raised again.
+func (l *Limiter) SetMaxPriority(maxPriority Priority) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.maxPriority = maxPriority
 	l.dispatch()
 }
 
@@ -125,6 +135,9 @@ func (l *Limiter) dispatch() {
 		best := slices.MinFunc(l.waiters, func(a, b *waiter) int {
 			return cmp.Or(cmp.Compare(a.rank.priority, b.rank.priority), cmp.Compare(a.rank.ticket, b.rank.ticket))
 		})
+		if best.rank.priority > l.maxPriority {
+			return
+		}
 		l.removeWaiter(best)
 		l.tokens -= float64(best.bytes)
 		close(best.granted)

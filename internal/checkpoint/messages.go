@@ -26,8 +26,7 @@ func decodeChain(encoded []*pb.Peer) []Peer {
 func appendEncodedReceipts(encoded []*pb.Receipt, receipts []Receipt) []*pb.Receipt {
 	for _, receipt := range receipts {
 		encoded = append(encoded, &pb.Receipt{
-			Incarnation: receipt.Incarnation, Grant: receipt.Grant,
-			BytesReceived: receipt.BytesReceived, Failure: encodeFailure(receipt.Err),
+			Grant: receipt.Grant, BytesReceived: receipt.BytesReceived, Failure: encodeFailure(receipt.Err),
 		})
 	}
 	return encoded
@@ -41,7 +40,7 @@ func (s *stream) decodeReceipts(chain []Peer, encoded []*pb.Receipt) ([]Receipt,
 	receipts := make([]Receipt, len(chain))
 	for index, receipt := range encoded {
 		receipts[index] = Receipt{
-			Peer: chain[index].Name, Incarnation: receipt.Incarnation, Grant: receipt.Grant,
+			Peer: chain[index].Name, Grant: receipt.Grant,
 			BytesReceived: receipt.BytesReceived, Err: decodeFailure(s.peerName, receipt.Failure),
 		}
 	}

@@ -123,7 +123,7 @@ func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
 
 // acceptReader answers queries until the reader disconnects.
 func (t transfer) acceptReader(s *stream, operation pb.Operation) error {
-	if err := t.authorize(s, false); err != nil {
+	if _, err := t.authorize(s, false); err != nil {
 		return s.refuse(err)
 	}
 	tree, err := t.openFileTree(operation)

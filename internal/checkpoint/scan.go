@@ -93,6 +93,9 @@ func (s *scan) addEntry(ctx context.Context, entryPath string, status *unix.Stat
 		entry.Kind = pb.EntryKind_ENTRY_KIND_FIFO
 	case unix.S_IFLNK:
 		target, err := s.root.Readlink(entryPath)
+		if errors.Is(err, unix.EINVAL) {
+			return nil // no longer a symlink
+		}
 		if err != nil {
 			return err
 		}

@@ -18,6 +18,9 @@ const versionSuffix = ".version"
 // the only user of its directory. While idle it holds no file, no goroutine and
 // no index.
 type Store struct {
+	// Faults may be replaced before the first use.
+	Faults DiskFaults
+
 	directory string
 	// isDirectorySynced is set once directory's own entry is durable.
 	isDirectorySynced atomic.Bool
@@ -29,7 +32,7 @@ type Store struct {
 
 // NewStore returns the store in directory, which is created on the first write.
 func NewStore(directory string) *Store {
-	return &Store{directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}}
+	return &Store{Faults: noFaults{}, directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}}
 }
 
 func (s *Store) getObjectDirectory(id ObjectID) string {

@@ -35,9 +35,7 @@ type Access struct {
 // Receipt is the result of replicating a version to one peer.
 type Receipt struct {
 	Peer string
-	// Incarnation is the peer's [TransportConfig.Incarnation].
-	Incarnation uint64
-	// Grant is what the peer's GetGrant returned when it accepted the transfer.
+	// Grant is what the peer's Authorize callback returned.
 	Grant uint64
 	// BytesReceived counts the manifests and the chunks that the peer lacked.
 	BytesReceived int64
@@ -48,16 +46,12 @@ type Receipt struct {
 // TransportConfig connects a [Transport] to its cell.
 type TransportConfig struct {
 	Store *Store
-	// Incarnation is reported in this cell's receipts.
-	Incarnation uint64
 	// Dial returns a connection whose other end is authenticated as peer.Name.
 	// Its context bounds only the dial.
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
-	// Authorize is called for each accepted transfer, and may block.
-	Authorize func(ctx context.Context, access Access) error
-	// GetGrant, if set, returns the token that this cell's receipt for an object
-	// carries. It is called after Authorize, before any data is accepted.
-	GetGrant func(ObjectID) uint64
+	// Authorize is called for each accepted transfer, and may block. The grant that
+	// it returns for a write goes into this cell's receipt.
+	Authorize func(ctx context.Context, access Access) (grant uint64, err error)
 	// GetLogDirectory, if set, returns the log directory of the job that is
 	// writing an object here, or "".
 	GetLogDirectory func(ObjectID) string
@@ -191,16 +185,16 @@ func (s *stream) refuse(err error) error {
 	return err
 }
 
-func (t transfer) authorize(s *stream, isWrite bool) error {
-	err := t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
+func (t transfer) authorize(s *stream, isWrite bool) (grant uint64, err error) {
+	grant, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
 	if err != nil && !errors.Is(err, ErrUnauthorized) {
-		return fmt.Errorf("%w: %w", ErrUnauthorized, err)
+		return 0, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	return err
+	return grant, err
 }
 
 func (t transfer) acceptFetch(s *stream) error {
-	if err := t.authorize(s, false); err != nil {
+	if _, err := t.authorize(s, false); err != nil {
 		return s.refuse(err)
 	}
 	o, stored, err := t.config.Store.openVersion(t.id, t.version)
@@ -216,20 +210,8 @@ func (t transfer) acceptFetch(s *stream) error {
 	return err
 }
 
-// authorizeWrite returns this cell's receipt for the write that s requests.
-func (t transfer) authorizeWrite(s *stream) (*pb.Receipt, error) {
-	if err := t.authorize(s, true); err != nil {
-		return nil, err
-	}
-	receipt := &pb.Receipt{Incarnation: t.config.Incarnation}
-	if t.config.GetGrant != nil {
-		receipt.Grant = t.config.GetGrant(t.id)
-	}
-	return receipt, nil
-}
-
 func (t transfer) acceptPush(s *stream, chain []Peer) error {
-	own, err := t.authorizeWrite(s)
+	grant, err := t.authorize(s, true)
 	if err != nil {
 		return s.refuse(err)
 	}
@@ -239,7 +221,7 @@ func (t transfer) acceptPush(s *stream, chain []Peer) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	own.BytesReceived = r.bytesReceived.Load()
+	own := &pb.Receipt{Grant: grant, BytesReceived: r.bytesReceived.Load()}
 	s.finish(appendEncodedReceipts([]*pb.Receipt{own}, forwarded), nil)
 	return nil
 }

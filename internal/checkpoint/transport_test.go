@@ -23,7 +23,9 @@ func withStallTimeout(timeout time.Duration) func(*TransportConfig) {
 func TestChainSendsEachChangedByteOnce(t *testing.T) {
 	const stateBytes = minParallelBytes + targetPackBytes/4 // parallel streams and several packs
 	origin, first := startCell(t, "origin", nil), startCell(t, "first", nil)
-	second := startCell(t, "second", nil, func(config *TransportConfig) { config.GetGrant = func(ObjectID) uint64 { return 42 } })
+	second := startCell(t, "second", nil, func(config *TransportConfig) {
+		config.Authorize = func(context.Context, Access) (uint64, error) { return 42, nil }
+	})
 	source := createSource(t, stateBytes)
 	for sequence, changedBytes := range []int64{stateBytes, 2 << 20} {
 		writeFileAt(t, filepath.Join(source.directory, "state"), 0, generateBytes(byte(5+sequence), int(changedBytes)))
@@ -59,7 +61,7 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 		}, ErrCorrupt},
 		"refusal": {func(t *testing.T) *testCell {
 			return startCell(t, "faulty", nil, func(config *TransportConfig) {
-				config.Authorize = func(context.Context, Access) error { return errors.New("not a replica") }
+				config.Authorize = func(context.Context, Access) (uint64, error) { return 0, errors.New("not a replica") }
 			})
 		}, ErrUnauthorized},
 		"full disk": {func(t *testing.T) *testCell {
@@ -169,6 +171,20 @@ func TestLimiterServesInRankOrderAtItsRate(t *testing.T) {
 		for index, expected := range []time.Duration{3 * time.Second, 2 * time.Second, time.Second} {
 			if (elapsed[index] - expected).Abs() > 20*time.Millisecond {
 				t.Errorf("transfer %+v took %v, expected %v", ranks[index], elapsed[index], expected)
+			}
+		}
+	})
+}
+
+func TestLimiterHoldsWaitersAboveMaxPriority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, startedAt := NewLimiter(1000), time.Now()
+		limiter.SetMaxPriority(0)
+		time.AfterFunc(time.Minute, func() { limiter.SetMaxPriority(1) })
+		for priority, expected := range []time.Duration{0, time.Minute} {
+			requireNoError(t, limiter.Wait(t.Context(), Priority(priority), 1))
+			if elapsed := time.Since(startedAt); elapsed != expected {
+				t.Errorf("priority %d passed after %v, expected %v", priority, elapsed, expected)
 			}
 		}
 	})

@@ -84,7 +84,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 }
 
 func (t transfer) acceptUpload(s *stream, chain []Peer) error {
-	own, err := t.authorizeWrite(s)
+	grant, err := t.authorize(s, true)
 	if err != nil {
 		return s.refuse(err)
 	}
@@ -103,7 +103,7 @@ func (t transfer) acceptUpload(s *stream, chain []Peer) error {
 			return s.refuse(err)
 		}
 		reply.Tree = &pb.TreeHeader{ManifestDigest: snapshot.Result.Digest[:], DataBytes: snapshot.Result.Bytes}
-		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{own}, receipts)
+		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{{Grant: grant}}, receipts)
 	}
 	err = s.writeMessage(frameReply, reply)
 	s.finish(nil, nil)

@@ -75,6 +75,9 @@ func (w *writer) addChunk(c chunk, data []byte) error {
 	if w.isAdded(c.digest) {
 		return nil
 	}
+	if err := w.object.store.Faults.CheckWrite(); err != nil {
+		return err
+	}
 	if w.current == nil {
 		var err error
 		if w.current, err = w.object.createPack(); err != nil {
@@ -128,6 +131,7 @@ func (w *writer) startSeal() {
 	}
 	w.current = nil
 	w.seals.Go(func() error {
+		w.object.store.Faults.DelaySync()
 		err := p.seal()
 		if err == nil {
 			w.object.publishPack(p)
@@ -180,6 +184,10 @@ func (w *writer) close() {
 
 // writeTemporaryRecord writes r to a verified temporary file and returns its path.
 func (o *object) writeTemporaryRecord(r *record) (path string, err error) {
+	if err := o.store.Faults.CheckWrite(); err != nil {
+		return "", err
+	}
+	o.store.Faults.DelaySync()
 	file, err := createTemporaryFile(o.directory)
 	if err != nil {
 		return "", err

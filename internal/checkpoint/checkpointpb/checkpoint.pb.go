@@ -1008,10 +1008,9 @@ func (x *Outcome) GetReceipts() []*Receipt {
 
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Grant         uint64                 `protobuf:"varint,1,opt,name=grant,proto3" json:"grant,omitempty"`
 	BytesReceived int64                  `protobuf:"varint,2,opt,name=bytes_received,json=bytesReceived,proto3" json:"bytes_received,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
-	Grant         uint64                 `protobuf:"varint,4,opt,name=grant,proto3" json:"grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,9 +1045,9 @@ func (*Receipt) Descriptor() ([]byte, []int) {
 	return file_checkpoint_checkpointpb_checkpoint_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Receipt) GetIncarnation() uint64 {
+func (x *Receipt) GetGrant() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.Grant
 	}
 	return 0
 }
@@ -1065,13 +1064,6 @@ func (x *Receipt) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
-}
-
-func (x *Receipt) GetGrant() uint64 {
-	if x != nil {
-		return x.Grant
-	}
-	return 0
 }
 
 type Failure struct {
@@ -1190,12 +1182,11 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\tpart_size\x18\x04 \x01(\x03R\bpartSize\"u\n" +
 	"\aOutcome\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x125\n" +
-	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"\x9d\x01\n" +
-	"\aReceipt\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12%\n" +
+	"\breceipts\x18\x02 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"{\n" +
+	"\aReceipt\x12\x14\n" +
+	"\x05grant\x18\x01 \x01(\x04R\x05grant\x12%\n" +
 	"\x0ebytes_received\x18\x02 \x01(\x03R\rbytesReceived\x123\n" +
-	"\afailure\x18\x03 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12\x14\n" +
-	"\x05grant\x18\x04 \x01(\x04R\x05grant\"V\n" +
+	"\afailure\x18\x03 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\"V\n" +
 	"\aFailure\x121\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1d.umbra.checkpoint.FailureCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage*\x81\x01\n" +
