@@ -26,12 +26,12 @@ type cluster struct {
 	otherHosts []string
 }
 
-func newCluster(w *world.World, counters Counters) *cluster {
+func newCluster(w *world.World, counters Counters, voterCount int) *cluster {
 	c := &cluster{
 		World:       w,
 		counters:    counters,
 		network:     world.NewNetwork(w, world.DrawOne(w, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)),
-		voterCount:  world.DrawOne(w, 3, 5),
+		voterCount:  voterCount,
 		syncLatency: world.DrawOne(w, 300*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
 		limits: consensus.Limits{
 			SegmentBytes:     world.DrawOne[int64](w, 256, 1024, 8192),

@@ -62,7 +62,7 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		result.Err, result.Fingerprint, result.Duration = w.Err(), w.Fingerprint(), w.Now()
 	}()
 
-	cluster := newCluster(w, result.Counters)
+	cluster := newCluster(w, result.Counters, world.DrawOne(w, 3, 5))
 	var faultDuration, recoveryTimeout time.Duration
 	switch kind {
 	case WorkloadLog:
