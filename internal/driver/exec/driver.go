@@ -1,0 +1,108 @@
+// Package exec runs a job's command in a sandbox, and gives it bounded logs and
+// the socket of package jobapi.
+package exec
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/sandbox"
+)
+
+const (
+	// These limits apply to a spec that declares none.
+	defaultStateBytes  = 64 << 20
+	defaultMemoryBytes = 1 << 30
+
+	sandboxInputDirectory = "/umbra/inputs"
+	sandboxSocketPath     = "/umbra/job.sock"
+)
+
+// Config holds the operator's settings.
+type Config struct {
+	// AllowNetwork gives jobs the host's network.
+	AllowNetwork bool
+}
+
+// Driver implements [driver.Driver].
+type Driver struct{ config Config }
+
+// New runs a trial command in a sandbox. Its error says why this host cannot run
+// exec jobs.
+func New(config Config) (*Driver, error) {
+	if err := probeSandbox(config); err != nil {
+		return nil, fmt.Errorf("sandbox unavailable: %w", err)
+	}
+	return &Driver{config}, nil
+}
+
+func probeSandbox(config Config) error {
+	directory, err := os.MkdirTemp("", "umbra-probe")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(directory)
+	probe, err := sandbox.Start(context.Background(), sandbox.Spec{
+		Command: []string{"/bin/true"}, StateDirectory: directory,
+		StorageBytes: defaultStateBytes, MemoryBytes: defaultMemoryBytes, AllowNetwork: config.AllowNetwork,
+	}, os.Stderr, os.Stderr)
+	if err != nil {
+		return err
+	}
+	probe.SetShare(1)
+	if exit := probe.Wait(); exit != (sandbox.Exit{}) {
+		return fmt.Errorf("/bin/true exited with status %d: %s", exit.Code, exit.Failure)
+	}
+	return nil
+}
+
+// Start implements [driver.Driver].
+func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, error) {
+	if len(job.Task.Spec.GetExec().GetCommand()) == 0 {
+		return nil, errors.New("exec.command is empty")
+	}
+	// The job may be another user than the agent.
+	if err := os.Chmod(job.InputDirectory, 0o755); err != nil {
+		return nil, err
+	}
+	return startInstance(ctx, job, d.buildSandboxSpec(job))
+}
+
+func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
+	spec := job.Task.Spec
+	variables := map[string]string{
+		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": sandbox.WorkingDirectory, "LANG": "C.UTF-8",
+	}
+	maps.Copy(variables, spec.Exec.Env)
+	maps.Copy(variables, map[string]string{
+		"PATH":                        path.Dir(sandbox.ExecutablePath) + ":" + variables["PATH"],
+		jobapi.StateDirectoryVariable: sandbox.WorkingDirectory,
+		jobapi.InputDirectoryVariable: sandboxInputDirectory,
+		jobapi.SocketVariable:         sandboxSocketPath,
+		jobapi.EpochVariable:          strconv.FormatUint(job.Task.Epoch, 10),
+	})
+	var environment []string
+	for _, name := range slices.Sorted(maps.Keys(variables)) {
+		environment = append(environment, name+"="+variables[name])
+	}
+	return sandbox.Spec{
+		Command: spec.Exec.Command, Environment: environment, StateDirectory: job.StateDirectory,
+		ReadOnlyMounts: map[string]string{
+			sandboxInputDirectory: job.InputDirectory,
+			sandboxSocketPath:     filepath.Join(job.ScratchDirectory, socketName),
+		},
+		StorageBytes: cmp.Or(spec.StateBytes, defaultStateBytes),
+		MemoryBytes:  cmp.Or(spec.MemoryBytes, defaultMemoryBytes),
+		AllowNetwork: d.config.AllowNetwork,
+	}
+}

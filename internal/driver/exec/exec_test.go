@@ -1,0 +1,277 @@
+package exec
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	osexec "os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/joblog"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Inside a sandbox, "umbra" is this test binary.
+func TestMain(m *testing.M) {
+	if filepath.Base(os.Args[0]) != "umbra" {
+		os.Exit(m.Run())
+	}
+	if err := runJobHelper(os.Args[1], os.Args[2:]); err != nil {
+		fmt.Println(err)
+		os.Exit(1)
+	}
+}
+
+func runJobHelper(action string, arguments []string) error {
+	client, err := jobapi.NewClient()
+	if err != nil {
+		return err
+	}
+	switch action {
+	case "stage":
+		return client.StageOutput(context.Background(), arguments[0], os.Stdin)
+	case "dial":
+		_, err := net.Dial("tcp", arguments[0])
+		return err
+	case "allocate":
+		memory := slices.Repeat([]byte{1}, 200<<20)
+		time.Sleep(time.Hour)
+		return fmt.Errorf("kept %d bytes", len(memory))
+	case "spawn": // os/exec uses vfork
+		for {
+			if err := osexec.Command("sh", "-c", "echo x >> file").Run(); err != nil {
+				return err
+			}
+		}
+	}
+	return client.Checkpoint(context.Background())
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// testJob is an instance and its host.
+type testJob struct {
+	driver.Job
+	driver.Instance
+	t           *testing.T
+	exits       chan driver.Exit
+	checkpoints chan []string
+}
+
+func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
+
+func (j *testJob) RequestCheckpoint(context.Context) error {
+	j.checkpoints <- j.pause()
+	j.Resume()
+	return nil
+}
+
+// pause returns the names of the newly staged outputs.
+func (j *testJob) pause() (names []string) {
+	outputs, err := j.Pause(j.t.Context(), 0)
+	if err != nil {
+		j.t.Error(err)
+	}
+	for _, output := range outputs {
+		names = append(names, output.Name)
+	}
+	return names
+}
+
+func (j *testJob) readLog(stream string) string {
+	content, _ := os.ReadFile(filepath.Join(j.ResultDirectory, driver.LogDirectoryName, stream+".3.0"))
+	return string(content)
+}
+
+func (j *testJob) readState(name string) string {
+	content, _ := os.ReadFile(filepath.Join(j.StateDirectory, name))
+	return string(content)
+}
+
+func (j *testJob) requireSuccess() {
+	j.t.Helper()
+	if exit := <-j.exits; exit != (driver.Exit{}) {
+		j.t.Fatalf("exit = %+v, stdout = %q, stderr = %q", exit, j.readLog(joblog.Stdout), j.readLog(joblog.Stderr))
+	}
+}
+
+func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *testJob {
+	t.Helper()
+	d, err := New(Config{})
+	if err != nil {
+		t.Skip(err)
+	}
+	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}, Env: map[string]string{"GREETING": "hello"}}}
+	for _, option := range options {
+		option(spec)
+	}
+	j := &testJob{t: t, exits: make(chan driver.Exit, 1), checkpoints: make(chan []string, 10)}
+	j.Job = driver.Job{
+		Task: &ledgerpb.Task{Spec: spec, Epoch: 3}, Host: j,
+		StateDirectory: t.TempDir(), ResultDirectory: t.TempDir(), InputDirectory: t.TempDir(), ScratchDirectory: t.TempDir(),
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(j.InputDirectory, "input"), []byte("data"), 0o644))
+	j.Instance, err = d.Start(t.Context(), j.Job)
+	requireNoError(t, err)
+	t.Cleanup(j.Stop)
+	j.SetPowerShare(1)
+	return j
+}
+
+func TestJobGetsItsEnvironmentInputsAndLogs(t *testing.T) {
+	j := startScript(t, `test "$PWD" = "$UMBRA_STATE_DIR"; echo $GREETING $UMBRA_EPOCH $(cat $UMBRA_INPUT_DIR/input) $(id -un)
+		echo problem > /dev/stderr; echo saved > file; exit 7`)
+	exit := <-j.exits
+	actual := []string{fmt.Sprint(exit), j.readLog(joblog.Stdout), j.readLog(joblog.Stderr), j.readState("file")}
+	if expected := []string{"{7 }", "hello 3 data job\n", "problem\n", "saved\n"}; !slices.Equal(actual, expected) {
+		t.Errorf("exit, stdout, stderr, file = %q, expected %q", actual, expected)
+	}
+}
+
+func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
+	secretPath := filepath.Join(t.TempDir(), "key")
+	requireNoError(t, os.WriteFile(secretPath, nil, 0o644))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireNoError(t, err)
+	defer listener.Close()
+	neighbor := osexec.CommandContext(t.Context(), "sleep", "600")
+	requireNoError(t, neighbor.Start())
+	t.Cleanup(func() { _ = neighbor.Wait() })
+	for _, forbidden := range []string{
+		"cat " + secretPath, "cat /proc/1/root" + secretPath, "ls -L /proc/1/fd/3", fmt.Sprint("kill -0 ", neighbor.Process.Pid),
+		"umbra dial " + listener.Addr().String(), "touch $UMBRA_INPUT_DIR/input", "touch /file", "test -w /usr",
+		"unshare --user true", "grep 'CapEff:.*[1-9a-f]' /proc/self/status",
+	} {
+		t.Run(forbidden[:5], func(t *testing.T) { startScript(t, "if "+forbidden+"; then exit 1; fi").requireSuccess() })
+	}
+}
+
+func TestJobOverItsLimitFails(t *testing.T) {
+	for script, expected := range map[string]string{
+		"umbra allocate": "memory_bytes=104857600",
+		"head -c 2000000 /dev/zero > file; sleep 600":                    "state_bytes=1000000",
+		"head -c 2000000 /dev/zero > file":                               "state_bytes=1000000",
+		"exec 3>file; rm file; head -c 2000000 /dev/zero >&3; sleep 600": "state_bytes=1000000",
+		"head -c 200000000 /dev/zero > /tmp/file || sleep 600":           "memory_bytes=104857600",
+	} {
+		j := startScript(t, script, func(spec *ledgerpb.Spec) { spec.StateBytes, spec.MemoryBytes = 1_000_000, 100<<20 })
+		if exit := <-j.exits; !strings.Contains(exit.Failure, expected) {
+			t.Errorf("%s: exit = %+v, expected a failure that names %s", script, exit, expected)
+		}
+	}
+}
+
+func TestJobAtItsStorageLimitSucceeds(t *testing.T) {
+	startScript(t, "head -c 1000000 /dev/zero > file; ln file link; truncate -s 1G sparse",
+		func(spec *ledgerpb.Spec) { spec.StateBytes = 1_000_000 }).requireSuccess()
+}
+
+func TestMissingCommandFailsWithItsName(t *testing.T) {
+	j := startScript(t, "", func(spec *ledgerpb.Spec) { spec.Exec.Command = []string{"no-such-program"} })
+	if exit := <-j.exits; exit.Code != 127 || !strings.Contains(exit.Failure, "no-such-program") {
+		t.Errorf("exit = %+v", exit)
+	}
+}
+
+func TestPauseHaltsEveryProcessAndDrainsLogs(t *testing.T) {
+	j := startScript(t, `umbra spawn & setsid umbra spawn & while :; do echo x; echo x >> printed; sleep 0.001; done`)
+	for range 30 {
+		before := j.readState("file")
+		waitUntil(t, "the job writes", func() bool { return j.readState("file") != before })
+		j.pause()
+		file, log := j.readState("file"), j.readLog(joblog.Stdout)
+		time.Sleep(10 * time.Millisecond)
+		if j.readState("file") != file || j.readLog(joblog.Stdout) != log || len(log) < len(j.readState("printed")) {
+			t.Fatal("the directories changed during a pause, or the log is behind the state")
+		}
+		j.Resume()
+	}
+}
+
+func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
+	j := startScript(t, `trap 'echo x >> continued' CONT; while :; do echo x >> file; sleep 0.001; done`)
+	j.SetPowerShare(0.3)
+	waitUntil(t, "the job was continued three times", func() bool { return len(j.readState("continued")) >= 6 })
+	j.SetPowerShare(0)
+	waitUntil(t, "the job stops writing", func() bool {
+		before := j.readState("file")
+		time.Sleep(300 * time.Millisecond)
+		return j.readState("file") == before
+	})
+}
+
+func TestStopEndsDetachedProcesses(t *testing.T) {
+	j := startScript(t, `setsid sh -c 'trap "" TERM HUP; while :; do echo x >> file; done' & sleep 600`)
+	waitUntil(t, "the job writes", func() bool { return j.readState("file") != "" })
+	j.Stop()
+	before := j.readState("file")
+	time.Sleep(50 * time.Millisecond)
+	if j.readState("file") != before || len(j.exits) > 0 {
+		t.Error("a process survived Stop, or Stop was reported as an exit")
+	}
+}
+
+func TestOutputsAreStagedOnceAndNeverReplaced(t *testing.T) {
+	j := startScript(t, `echo 1 | umbra stage a/one; echo 1 | umbra stage a/one; umbra checkpoint
+		for name in a/one a a/one/below ../escape /absolute ''; do if echo 2 | umbra stage "$name"; then exit 1; fi; done
+		echo 2 | umbra stage 'two %?'; umbra checkpoint`)
+	j.requireSuccess()
+	if first, second := <-j.checkpoints, <-j.checkpoints; fmt.Sprint(first, second) != "[a/one] [two %?]" {
+		t.Errorf("checkpoints covered %q and %q", first, second)
+	}
+	if content, _ := os.ReadFile(filepath.Join(j.ResultDirectory, driver.OutputDirectoryName, "a/one")); string(content) != "1\n" {
+		t.Errorf("a/one = %q, expected its first content", content)
+	}
+}
+
+func TestDeclaredOutputsAreStagedOnlyWithSuccess(t *testing.T) {
+	secretPath := filepath.Join(t.TempDir(), "key")
+	requireNoError(t, os.WriteFile(secretPath, nil, 0o644))
+	for script, expected := range map[string][]string{
+		"echo > file":                   {"tiles/1", "tiles/2", "file"},
+		"echo > file; exit 1":           nil,
+		"true":                          nil,
+		"ln -s " + secretPath + " file": nil,
+		"mkfifo file":                   nil,
+	} {
+		j := startScript(t, "mkdir tiles; touch tiles/1 tiles/2; "+script, func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"tiles/", "file", "tiles/1"} })
+		exit := <-j.exits
+		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{}) != (expected != nil) {
+			t.Errorf("%s: exit = %+v, outputs = %q, expected %q", script, exit, names, expected)
+		}
+	}
+}
+
+func TestLogsKeepOnlyTheirEnd(t *testing.T) {
+	j := startScript(t, "head -c 20971520 /dev/zero; echo end")
+	j.requireSuccess()
+	directory := filepath.Join(j.ResultDirectory, driver.LogDirectoryName)
+	entries, err := os.ReadDir(directory)
+	requireNoError(t, err)
+	last, _ := os.ReadFile(filepath.Join(directory, "stdout.3.20971520"))
+	if len(entries) != joblog.MaxStreamBytes>>20 || string(last) != "end\n" {
+		t.Errorf("log has %d segments, and the last is %q", len(entries), last)
+	}
+}

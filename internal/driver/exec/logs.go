@@ -1,0 +1,73 @@
+package exec
+
+import (
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+
+	"github.com/kobalt-orbital/umbra/internal/joblog"
+)
+
+// logPipe copies one of the job's streams to its log files.
+type logPipe struct {
+	readEnd, writeEnd *os.File
+	raw               syscall.RawConn
+	done              chan struct{}
+
+	// mutex spans a read and its write, so that drain leaves no data in flight.
+	mutex  sync.Mutex
+	writer *joblog.Writer
+	buffer [32 << 10]byte
+}
+
+// openLogPipe starts copying. The caller must close writeEnd.
+func openLogPipe(directory, stream string, epoch uint64) (*logPipe, error) {
+	writer, err := joblog.NewWriter(directory, stream, epoch)
+	if err != nil {
+		return nil, err
+	}
+	p := &logPipe{writer: writer, done: make(chan struct{})}
+	if p.readEnd, p.writeEnd, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	p.raw, err = p.readEnd.SyscallConn()
+	// Opening /dev/stdout checks the pipe's mode, and the job may be another user.
+	if err = errors.Join(err, p.writeEnd.Chmod(0o622)); err != nil {
+		return nil, errors.Join(err, p.readEnd.Close(), p.writeEnd.Close())
+	}
+	go func() {
+		defer close(p.done)
+		_ = p.raw.Read(p.copyAvailable) // fails only if readEnd is closed
+	}()
+	return p, nil
+}
+
+// copyAvailable copies until the pipe is empty, and reports whether it has ended.
+func (p *logPipe) copyAvailable(descriptor uintptr) (hasEnded bool) {
+	for {
+		p.mutex.Lock()
+		count, err := syscall.Read(int(descriptor), p.buffer[:])
+		if count > 0 {
+			_, _ = p.writer.Write(p.buffer[:count]) // a full disk costs log lines, not the job
+		}
+		p.mutex.Unlock()
+		if count <= 0 && !errors.Is(err, syscall.EINTR) {
+			return !errors.Is(err, syscall.EAGAIN)
+		}
+	}
+}
+
+// drain stores everything that a stopped job has written.
+func (p *logPipe) drain() {
+	_ = p.raw.Control(func(descriptor uintptr) { p.copyAvailable(descriptor) }) // fails only after close
+}
+
+// close waits for the end of the stream.
+func (p *logPipe) close() {
+	<-p.done
+	p.readEnd.Close()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.writer.Close()
+}

@@ -1,0 +1,287 @@
+package exec
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"unicode"
+
+	"lukechampine.com/blake3"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
+)
+
+const (
+	maxOutputNameBytes = 255
+	maxOutputCount     = 100_000
+	// maxUncommittedCount bounds the outputs that one ledger transaction lists.
+	maxUncommittedCount = 10_000
+	// The outputs of a task may total its state_bytes, or minOutputQuota if larger.
+	minOutputQuota = 1 << 30
+)
+
+var (
+	errInvalidName = errors.New("invalid output name")
+	errOutputLimit = errors.New("output limit exceeded")
+)
+
+// outputSet is the outputs directory of a job. An output is first spooled to the
+// scratch directory, and then staged by a hard link, so a checkpoint never holds a
+// partial one.
+type outputSet struct {
+	directory      string
+	spoolDirectory string
+	quotaBytes     int64
+	spooledBytes   atomic.Int64
+
+	mutex      sync.Mutex
+	totalBytes int64
+	totalCount int
+	// The first committedCount outputs are known to be committed.
+	committedCount int
+	staged         []*umbrav1.Output // not yet taken by Pause
+}
+
+// spooledOutput is a complete file that is not yet an output.
+type spooledOutput struct {
+	*umbrav1.Output
+	spoolPath string
+	// isRepeat is set if the output exists with the same content.
+	isRepeat bool
+}
+
+func openOutputSet(job driver.Job, stateBytes int64) (*outputSet, error) {
+	s := &outputSet{
+		directory:      filepath.Join(job.ResultDirectory, driver.OutputDirectoryName),
+		spoolDirectory: job.ScratchDirectory, quotaBytes: max(stateBytes, minOutputQuota),
+	}
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+		return nil, err
+	}
+	err := filepath.Walk(s.directory, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			s.totalBytes += info.Size()
+			s.totalCount++
+		}
+		return err
+	})
+	s.committedCount = s.totalCount
+	return s, err
+}
+
+func validateOutputName(name string) error {
+	if !fs.ValidPath(name) || name == "." || len(name) > maxOutputNameBytes || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%w %.300q: expected a relative UTF-8 path of at most %d bytes, without control characters or \"..\"",
+			errInvalidName, name, maxOutputNameBytes)
+	}
+	return nil
+}
+
+// spool copies content to a scratch file. The caller must discard it.
+func (s *outputSet) spool(ctx context.Context, name string, content io.Reader) (*spooledOutput, error) {
+	if err := validateOutputName(name); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(s.spoolDirectory, "output")
+	if err != nil {
+		return nil, err
+	}
+	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name()}
+	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = s.detectRepeat(output)
+	}
+	if err != nil {
+		s.discard(output)
+		return nil, fmt.Errorf("output %q: %w", name, err)
+	}
+	return output, nil
+}
+
+// spoolWriter bounds the bytes of all spooled files together.
+type spoolWriter struct {
+	ctx    context.Context
+	set    *outputSet
+	output *spooledOutput
+	file   *os.File
+}
+
+func (w *spoolWriter) Write(data []byte) (int, error) {
+	w.output.SizeBytes += int64(len(data))
+	if w.set.spooledBytes.Add(int64(len(data))) > w.set.quotaBytes {
+		return 0, fmt.Errorf("%w: more than %d bytes", errOutputLimit, w.set.quotaBytes)
+	}
+	if w.ctx.Err() != nil {
+		return 0, context.Cause(w.ctx)
+	}
+	return w.file.Write(data)
+}
+
+func computeDigest(content io.Reader) (string, error) {
+	hasher := blake3.New(32, nil)
+	_, err := io.Copy(hasher, content)
+	return hex.EncodeToString(hasher.Sum(nil)), err
+}
+
+// detectRepeat compares output with the existing one of its name, if any. A job
+// that resumes repeats whatever it staged but had not yet recorded in its state.
+func (s *outputSet) detectRepeat(output *spooledOutput) error {
+	existing, err := os.Open(filepath.Join(s.directory, output.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var digest string
+	if err == nil {
+		defer existing.Close()
+		digest, err = computeDigest(existing)
+	}
+	switch {
+	case errors.Is(err, syscall.EISDIR), errors.Is(err, syscall.ENOTDIR):
+		return fmt.Errorf("%w: a name cannot be both a file and a directory", errInvalidName)
+	case err == nil && digest != output.Digest:
+		return jobapi.ErrOutputConflict
+	}
+	output.isRepeat = err == nil
+	return err
+}
+
+func (s *outputSet) discard(outputs ...*spooledOutput) {
+	for _, output := range outputs {
+		os.Remove(output.spoolPath)
+		s.spooledBytes.Add(-output.SizeBytes)
+	}
+}
+
+// stage adds all of outputs, or none of them.
+func (s *outputSet) stage(outputs ...*spooledOutput) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var added []*umbrav1.Output
+	var addedBytes int64
+	for _, output := range outputs {
+		err := s.linkOutput(output)
+		if err == nil && !output.isRepeat {
+			added, addedBytes = append(added, output.Output), addedBytes+output.SizeBytes
+			err = s.checkLimits(len(added), addedBytes)
+		}
+		if err != nil {
+			for _, undone := range added {
+				os.Remove(filepath.Join(s.directory, undone.Name))
+			}
+			return fmt.Errorf("output %q: %w", output.Name, err)
+		}
+	}
+	s.staged = append(s.staged, added...)
+	s.totalCount += len(added)
+	s.totalBytes += addedBytes
+	return nil
+}
+
+// linkOutput gives a spool file its name, unless it is a repeat.
+func (s *outputSet) linkOutput(output *spooledOutput) error {
+	if output.isRepeat {
+		return nil
+	}
+	target := filepath.Join(s.directory, output.Name)
+	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
+		return err
+	}
+	err := os.Link(output.spoolPath, target)
+	if errors.Is(err, fs.ErrExist) { // staged since it was spooled
+		return s.detectRepeat(output)
+	}
+	return err
+}
+
+func (s *outputSet) checkLimits(addedCount int, addedBytes int64) error {
+	switch {
+	case s.totalBytes+addedBytes > s.quotaBytes:
+		return fmt.Errorf("%w: more than %d bytes in all", errOutputLimit, s.quotaBytes)
+	case s.totalCount+addedCount > maxOutputCount:
+		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
+	case s.totalCount+addedCount-s.committedCount > maxUncommittedCount:
+		return fmt.Errorf("%w: more than %d outputs without a checkpoint", errOutputLimit, maxUncommittedCount)
+	}
+	return nil
+}
+
+func (s *outputSet) takeStaged() []*umbrav1.Output {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	staged := s.staged
+	s.staged = nil
+	return staged
+}
+
+// commitWith calls checkpoint, which commits the outputs staged before the call.
+func (s *outputSet) commitWith(checkpoint func() error) error {
+	s.mutex.Lock()
+	coveredCount := s.totalCount
+	s.mutex.Unlock()
+	if err := checkpoint(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.committedCount = max(s.committedCount, coveredCount)
+	return nil
+}
+
+// spoolDeclared spools the files at or below paths of the state directory. A
+// symlink counts as its target if that is a file inside the directory.
+func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, paths []string) ([]*spooledOutput, error) {
+	root, err := os.OpenRoot(stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	var outputs []*spooledOutput
+	spoolFile := func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if len(outputs) == maxUncommittedCount {
+			return fmt.Errorf("%w: more than %d files", errOutputLimit, maxUncommittedCount)
+		}
+		file, err := openRegularFile(root, name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		output, err := s.spool(ctx, name, file)
+		if err == nil {
+			outputs = append(outputs, output)
+		}
+		return err
+	}
+	for _, declared := range paths {
+		if err := fs.WalkDir(root.FS(), path.Clean(declared), spoolFile); err != nil {
+			s.discard(outputs...)
+			return nil, err
+		}
+	}
+	return outputs, nil
+}
+
+func openRegularFile(root *os.Root, name string) (*os.File, error) {
+	info, err := root.Stat(name)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("%q is not a regular file", name)
+	}
+	return root.Open(name)
+}

@@ -1,0 +1,84 @@
+// Package jobapi is the client of the socket through which a job takes
+// checkpoints and commits outputs. The protocol is HTTP/1.1:
+//
+//	PUT  /outputs/NAME   stages the request body as an output
+//	POST /checkpoint     returns once the state and the staged outputs are committed
+//
+// Success is status 204. Any other response has an error message as its body.
+package jobapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+)
+
+// The environment of a job.
+const (
+	SocketVariable         = "UMBRA_SOCKET"
+	StateDirectoryVariable = "UMBRA_STATE_DIR"
+	InputDirectoryVariable = "UMBRA_INPUT_DIR"
+	EpochVariable          = "UMBRA_EPOCH"
+)
+
+// The request paths.
+const (
+	CheckpointPath = "/checkpoint"
+	OutputPrefix   = "/outputs/"
+)
+
+// ErrOutputConflict means that the job already has an output with this name and
+// other content. The earlier one stands. Its HTTP status is 409.
+var ErrOutputConflict = errors.New("output already exists with other content")
+
+// Client calls the agent from inside a job.
+type Client struct{ http http.Client }
+
+// NewClient returns a client for the socket that the environment names.
+func NewClient() (*Client, error) {
+	socketPath := os.Getenv(SocketVariable)
+	if socketPath == "" {
+		return nil, fmt.Errorf("%s is not set: this works only inside a job", SocketVariable)
+	}
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return (&net.Dialer{}).DialContext(ctx, "unix", socketPath)
+	}
+	return &Client{http.Client{Transport: &http.Transport{DialContext: dial}}}, nil
+}
+
+// StageOutput stages content as an output, which the next checkpoint commits.
+// Staging the same name and content again has no effect.
+func (c *Client) StageOutput(ctx context.Context, name string, content io.Reader) error {
+	return c.sendRequest(ctx, http.MethodPut, OutputPrefix+url.PathEscape(name), content)
+}
+
+// Checkpoint returns once the state directory and every staged output are committed.
+func (c *Client) Checkpoint(ctx context.Context) error {
+	return c.sendRequest(ctx, http.MethodPost, CheckpointPath, nil)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) error {
+	request, err := http.NewRequestWithContext(ctx, method, "http://umbra"+path, body)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusNoContent:
+		return nil
+	case http.StatusConflict:
+		return ErrOutputConflict
+	}
+	message, err := io.ReadAll(response.Body)
+	return errors.Join(errors.New(strings.TrimSpace(string(message))), err)
+}

@@ -1,0 +1,156 @@
+// Package joblog defines how a job's stdout and stderr are stored: as bounded
+// sequences of append-only files, which checkpoints carry from cell to cell.
+//
+// Each instance starts its own sequence at offset 0. A position is therefore an
+// epoch and an offset, and stays valid when a job resumes from an earlier point.
+package joblog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// The names of the streams.
+const (
+	Stdout = "stdout"
+	Stderr = "stderr"
+)
+
+const (
+	// MaxStreamBytes is how much of each stream is kept. The oldest segment is
+	// dropped to stay within it.
+	MaxStreamBytes  = 8 << 20
+	maxSegmentBytes = 1 << 20
+	maxSegmentCount = 256
+)
+
+// Position identifies one byte of a stream.
+type Position struct {
+	Epoch  uint64
+	Offset int64
+}
+
+// Compare returns -1, 0 or +1 as p is before, at or after other.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Epoch, other.Epoch), cmp.Compare(p.Offset, other.Offset))
+}
+
+// Segment is one file of a stream.
+type Segment struct {
+	Stream string
+	Start  Position
+	Size   int64
+}
+
+// FileName returns the segment's name in the log directory.
+func (s Segment) FileName() string {
+	return fmt.Sprintf("%s.%d.%d", s.Stream, s.Start.Epoch, s.Start.Offset)
+}
+
+// End returns the position after the segment's last byte.
+func (s Segment) End() Position { return Position{s.Start.Epoch, s.Start.Offset + s.Size} }
+
+// SelectSegments returns the segments of stream, oldest first, given the size of
+// each file of a log directory.
+func SelectSegments(stream string, fileSizes map[string]int64) []Segment {
+	var segments []Segment
+	for name, size := range fileSizes {
+		segment := Segment{Stream: stream, Size: size}
+		if _, err := fmt.Sscanf(name, stream+".%d.%d", &segment.Start.Epoch, &segment.Start.Offset); err == nil {
+			segments = append(segments, segment)
+		}
+	}
+	slices.SortFunc(segments, func(a, b Segment) int { return a.Start.Compare(b.Start) })
+	return segments
+}
+
+// Writer appends to one stream. It is not safe for concurrent use.
+type Writer struct {
+	directory string
+	stream    string
+	position  Position
+	segments  []Segment
+	file      *os.File // of the last segment; nil if the next write starts one
+}
+
+// NewWriter continues stream in directory under a new epoch.
+func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	fileSizes := map[string]int64{}
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		fileSizes[entry.Name()] = info.Size()
+	}
+	return &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: SelectSegments(stream, fileSizes)}, nil
+}
+
+// Write appends data. After an error the stream has a gap, and continues with
+// the next write.
+func (w *Writer) Write(data []byte) (int, error) {
+	endOffset := w.position.Offset + int64(len(data))
+	for remaining := data; len(remaining) > 0; {
+		count, err := w.appendToSegment(remaining)
+		if err != nil {
+			w.position.Offset = endOffset
+			return len(data) - len(remaining), errors.Join(err, w.Close())
+		}
+		remaining = remaining[count:]
+	}
+	return len(data), nil
+}
+
+func (w *Writer) appendToSegment(data []byte) (int, error) {
+	if w.file == nil {
+		if err := w.startSegment(); err != nil {
+			return 0, err
+		}
+	}
+	segment := &w.segments[len(w.segments)-1]
+	count, err := w.file.Write(data[:min(int64(len(data)), maxSegmentBytes-segment.Size)])
+	segment.Size += int64(count)
+	w.position = segment.End()
+	if err == nil && segment.Size == maxSegmentBytes {
+		err = w.Close()
+	}
+	return count, err
+}
+
+func (w *Writer) startSegment() error {
+	var keptBytes int64
+	for _, segment := range w.segments {
+		keptBytes += segment.Size
+	}
+	for keptBytes+maxSegmentBytes > MaxStreamBytes || len(w.segments) >= maxSegmentCount {
+		if err := os.Remove(filepath.Join(w.directory, w.segments[0].FileName())); err != nil {
+			return err
+		}
+		keptBytes -= w.segments[0].Size
+		w.segments = w.segments[1:]
+	}
+	segment := Segment{Stream: w.stream, Start: w.position}
+	file, err := os.OpenFile(filepath.Join(w.directory, segment.FileName()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	w.file, w.segments = file, append(w.segments, segment)
+	return nil
+}
+
+// Close closes the current segment.
+func (w *Writer) Close() error {
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

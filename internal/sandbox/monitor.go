@@ -1,0 +1,176 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	memoryCheckInterval  = 50 * time.Millisecond
+	storageCheckInterval = 200 * time.Millisecond
+	// A check that is slow, as with very many files, is repeated less often, so that
+	// it takes at most one part in checkCostRatio of a core.
+	checkCostRatio = 20
+)
+
+// The functions of this file read /proc and the job's files while the job changes
+// them, so whatever has vanished counts as zero.
+
+// monitorLimit sends an exit once measure exceeds limit.
+func monitorLimit(exits chan<- Exit, name string, limit int64, interval time.Duration, measure func(limit int64) int64) {
+	for {
+		startedAt := time.Now()
+		if violation := checkLimit(name, limit, measure); violation != nil {
+			exits <- *violation
+			return
+		}
+		time.Sleep(max(interval, checkCostRatio*time.Since(startedAt)))
+	}
+}
+
+func checkLimit(name string, limit int64, measure func(limit int64) int64) *Exit {
+	if used := measure(limit); used > limit {
+		return &Exit{Code: killedCode, Failure: fmt.Sprintf("the job used %d bytes, more than its %s=%d", used, name, limit)}
+	}
+	return nil
+}
+
+// listJobProcesses returns the /proc directories of all but the supervisor.
+func listJobProcesses() []string {
+	var directories []string
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != 1 {
+			directories = append(directories, "/proc/"+entry.Name())
+		}
+	}
+	return directories
+}
+
+// inspectThreads reports whether no thread of the job can write any more, and
+// whether one is running although it has no SIGSTOP to act on.
+func inspectThreads() (isQuiescent, isRunning bool) {
+	isQuiescent = true
+	for _, process := range listJobProcesses() {
+		threads, _ := filepath.Glob(process + "/task/*")
+		for _, thread := range threads {
+			status := readFields(thread + "/status")
+			state, _, _ := strings.Cut(status["State"], " ")
+			if strings.Contains("TtZX", state) || state == "D" && isWaitingInVfork(thread) {
+				continue
+			}
+			isQuiescent = false
+			pending, _ := strconv.ParseUint(status["ShdPnd"], 16, 64)
+			isRunning = isRunning || state != "D" && pending&(1<<(unix.SIGSTOP-1)) == 0
+		}
+	}
+	return isQuiescent, isRunning
+}
+
+// isWaitingInVfork reports whether a thread waits for a child to call exec. It
+// cannot stop while that child is stopped, and stops before it runs again.
+func isWaitingInVfork(thread string) bool {
+	content, _ := os.ReadFile(thread + "/syscall")
+	text, _, _ := bytes.Cut(content, []byte(" "))
+	number, err := strconv.Atoi(string(text))
+	const amd64Vfork = 58 // arm64 has none, and uses the number for no blocking call
+	return err == nil && (number == unix.SYS_CLONE || number == unix.SYS_CLONE3 || number == amd64Vfork)
+}
+
+// readFields parses a /proc file of "name: value" lines.
+func readFields(path string) map[string]string {
+	content, _ := os.ReadFile(path)
+	fields := map[string]string{}
+	for line := range strings.Lines(string(content)) {
+		name, value, _ := strings.Cut(line, ":")
+		fields[name] = strings.TrimSpace(value)
+	}
+	return fields
+}
+
+// sumProcessMemory sums fields, in kB, of one /proc file of every process.
+func sumProcessMemory(fileName string, fieldNames ...string) (byteCount int64) {
+	for _, process := range listJobProcesses() {
+		fields := readFields(process + "/" + fileName)
+		for _, name := range fieldNames {
+			kibibytes, _ := strconv.ParseInt(strings.TrimSuffix(fields[name], " kB"), 10, 64)
+			byteCount += kibibytes << 10
+		}
+	}
+	return byteCount
+}
+
+// measureMemory returns the job's anonymous and shared memory, or a cheaper
+// overestimate if that is within limit.
+func measureMemory(limit int64) int64 {
+	var temporary unix.Statfs_t
+	_ = unix.Statfs("/tmp", &temporary)
+	fileBytes := int64(temporary.Blocks-temporary.Bfree)*temporary.Bsize + sumUnlinkedFiles(func(device uint64) bool {
+		return device != getDevice(WorkingDirectory) && device != getDevice("/tmp")
+	})
+	if estimate := fileBytes + sumProcessMemory("status", "RssAnon", "RssShmem", "VmSwap"); estimate <= limit {
+		return estimate
+	}
+	// Proportional sizes count a shared page once. A mapped file is in both terms of max.
+	return sumProcessMemory("smaps_rollup", "Pss_Anon", "SwapPss") + max(fileBytes, sumProcessMemory("smaps_rollup", "Pss_Shmem"))
+}
+
+// measureStorage returns the data in the working directory. Holes do not count,
+// nor does rounding up to a block.
+func measureStorage(int64) int64 {
+	byteCount := sumUnlinkedFiles(func(device uint64) bool { return device == getDevice(WorkingDirectory) })
+	seenInodes := map[uint64]bool{}
+	_ = filepath.WalkDir(WorkingDirectory, func(_ string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			byteCount += countFileOnce(info.Sys().(*syscall.Stat_t), seenInodes)
+		}
+		return nil
+	})
+	return byteCount
+}
+
+func countFileOnce(status *syscall.Stat_t, seenInodes map[uint64]bool) int64 {
+	if seenInodes[status.Ino] {
+		return 0
+	}
+	seenInodes[status.Ino] = true
+	const blockSize, maxRoundingBytes = 512, 1 << 20
+	allocated := status.Blocks * blockSize
+	if allocated > status.Size+status.Size/8+maxRoundingBytes { // allocated past the end
+		return allocated
+	}
+	return min(status.Size, allocated)
+}
+
+// sumUnlinkedFiles returns the size of the files that are open but have no name.
+func sumUnlinkedFiles(includesDevice func(device uint64) bool) (byteCount int64) {
+	seenInodes := map[uint64]bool{}
+	for _, process := range listJobProcesses() {
+		descriptors, _ := filepath.Glob(process + "/fd/*")
+		for _, descriptor := range descriptors {
+			var status syscall.Stat_t
+			if syscall.Stat(descriptor, &status) == nil && status.Nlink == 0 && includesDevice(status.Dev) {
+				byteCount += countFileOnce(&status, seenInodes)
+			}
+		}
+	}
+	return byteCount
+}
+
+func getDevice(path string) uint64 {
+	var status syscall.Stat_t
+	_ = syscall.Stat(path, &status)
+	return status.Dev
+}

@@ -1,0 +1,79 @@
+package sandbox
+
+import "time"
+
+// The paths that a command sees.
+const (
+	// WorkingDirectory is the only writable path that is not in memory.
+	WorkingDirectory = "/umbra/state"
+	// ExecutablePath is the binary that started the sandbox.
+	ExecutablePath = "/umbra/bin/umbra"
+)
+
+const (
+	// supervisorName, as argv[0], makes the binary run as the supervisor.
+	supervisorName = "umbra-sandbox"
+	// controlDescriptor is the supervisor's end of the control socket.
+	controlDescriptor = 3
+
+	// The supervisor suspends the job when it has had no order for leaseTimeout: an
+	// agent that has stalled can neither enforce a limit nor stop a fenced job.
+	leaseTimeout         = 3 * time.Second
+	leaseRenewalInterval = 500 * time.Millisecond
+
+	// The command runs as jobID. On the host it is the caller, or nobodyID if the
+	// caller is root.
+	jobID    = 1000
+	nobodyID = 65534
+
+	// MaxProcessCount bounds the processes and threads of a sandbox.
+	MaxProcessCount = 4096
+)
+
+// Spec describes a sandbox. It is the first JSON message on the control socket.
+type Spec struct {
+	// Command is looked up in the PATH of Environment, inside the sandbox.
+	Command     []string
+	Environment []string
+	// StateDirectory is mounted at WorkingDirectory.
+	StateDirectory string
+	// ReadOnlyMounts maps paths in the sandbox to files or directories of the host.
+	ReadOnlyMounts map[string]string
+	// StorageBytes bounds the data in StateDirectory.
+	StorageBytes int64
+	// MemoryBytes bounds anonymous and shared memory, /tmp included.
+	MemoryBytes int64
+	// AllowNetwork shares the host's network. Otherwise there is only loopback.
+	AllowNetwork bool
+}
+
+// setup is Spec with what the supervisor cannot determine by itself.
+type setup struct {
+	Spec
+	Executable string
+	// OwnerID is the job's user and group ID in the supervisor's namespace.
+	OwnerID int
+}
+
+// order is every later message to the supervisor. Each replaces the previous one.
+type order struct {
+	// Share is the fraction of the time that the job may run.
+	Share float64
+	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
+	PauseNumber uint64
+}
+
+// event is a message from the supervisor. The first one ends the setup.
+type event struct {
+	SetupError  string `json:",omitempty"`
+	PauseNumber uint64 `json:",omitempty"`
+	Exit        *Exit  `json:",omitempty"`
+}
+
+// Exit is how a command ended.
+type Exit struct {
+	// Code is the exit status, or 128 plus the number of the fatal signal.
+	Code int
+	// Failure is nonempty if the command could not start, or broke a limit.
+	Failure string
+}

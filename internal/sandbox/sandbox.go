@@ -1,0 +1,203 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sandbox is a running supervisor. It is safe for concurrent use.
+type Sandbox struct {
+	supervisor *exec.Cmd
+	control    *os.File
+	// orderChanged has capacity 1.
+	orderChanged chan struct{}
+	done         chan struct{}
+	exit         Exit // valid once done is closed
+
+	mutex           sync.Mutex
+	order           order
+	lastPauseNumber uint64
+	paused          chan struct{} // closed when order.PauseNumber is reported
+}
+
+// Start creates a sandbox. The command starts with the first positive share.
+// The caller may close stdout and stderr once Start has returned.
+func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("socketpair", err)
+	}
+	control, remoteControl := os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control")
+	attributes, ownerID := buildSupervisorAttributes(spec.AllowNetwork)
+	s := &Sandbox{control: control, orderChanged: make(chan struct{}, 1), done: make(chan struct{})}
+	s.supervisor = &exec.Cmd{
+		Path: "/proc/self/exe", Args: []string{supervisorName}, Env: []string{"GOMAXPROCS=2"},
+		Stdout: stdout, Stderr: stderr, ExtraFiles: []*os.File{remoteControl}, SysProcAttr: attributes,
+	}
+	err = s.supervisor.Start()
+	remoteControl.Close()
+	if err != nil {
+		control.Close()
+		return nil, fmt.Errorf("create namespaces (are user namespaces enabled?): %w", err)
+	}
+	decoder := json.NewDecoder(control)
+	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, Executable: executable, OwnerID: ownerID})
+	go s.receiveEvents(decoder)
+	if err != nil {
+		s.Kill()
+		return nil, fmt.Errorf("set up sandbox: %w", err)
+	}
+	go s.sendOrders()
+	return s, nil
+}
+
+// buildSupervisorAttributes makes the supervisor root in its own user namespace.
+// An ordinary user can map only itself. Root maps every ID, so that the job can
+// be nobody.
+func buildSupervisorAttributes(allowNetwork bool) (attributes *syscall.SysProcAttr, ownerID int) {
+	isRoot, idCount := os.Geteuid() == 0, 1
+	if isRoot {
+		idCount, ownerID = nobodyID+1, nobodyID
+	}
+	attributes = &syscall.SysProcAttr{
+		Setsid:      true,
+		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: idCount}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: idCount}},
+
+		GidMappingsEnableSetgroups: isRoot,
+	}
+	if isRoot {
+		attributes.GidMappings[0].HostID = 0
+		attributes.Credential = &syscall.Credential{}
+	}
+	if !allowNetwork {
+		attributes.Cloneflags |= unix.CLONE_NEWNET
+	}
+	return attributes, ownerID
+}
+
+func (s *Sandbox) awaitSetup(ctx context.Context, decoder *json.Decoder, request setup) error {
+	stop := context.AfterFunc(ctx, func() { s.control.Close() })
+	defer stop()
+	if err := json.NewEncoder(s.control).Encode(request); err != nil {
+		return errors.Join(context.Cause(ctx), err)
+	}
+	var first event
+	if err := decoder.Decode(&first); err != nil {
+		return errors.Join(context.Cause(ctx), err)
+	}
+	if first.SetupError != "" {
+		return errors.New(first.SetupError)
+	}
+	return nil
+}
+
+func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
+	defer close(s.done)
+	var exit *Exit
+	for exit == nil {
+		var received event
+		if decoder.Decode(&received) != nil {
+			break
+		}
+		exit = received.Exit
+		s.mutex.Lock()
+		if received.PauseNumber != 0 && received.PauseNumber == s.order.PauseNumber {
+			close(s.paused)
+		}
+		s.mutex.Unlock()
+	}
+	s.control.Close()
+	// Process 1 is reaped only after every other process of its namespace.
+	err := s.supervisor.Wait()
+	if exit == nil {
+		exit = &Exit{Code: killedCode, Failure: fmt.Sprintf("the sandbox ended unexpectedly: %v", err)}
+	}
+	s.exit = *exit
+}
+
+func (s *Sandbox) sendOrders() {
+	encoder, renewal := json.NewEncoder(s.control), time.NewTicker(leaseRenewalInterval)
+	defer renewal.Stop()
+	for {
+		select {
+		case <-s.orderChanged:
+		case <-renewal.C:
+		case <-s.done:
+			return
+		}
+		s.mutex.Lock()
+		current := s.order
+		s.mutex.Unlock()
+		if encoder.Encode(current) != nil {
+			return
+		}
+	}
+}
+
+func (s *Sandbox) updateOrder(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
+	select {
+	case s.orderChanged <- struct{}{}:
+	default:
+	}
+}
+
+// SetShare sets the fraction of the time that the job runs, from 0 to 1. It does
+// not block.
+func (s *Sandbox) SetShare(share float64) {
+	s.updateOrder(func() { s.order.Share = share })
+}
+
+// Pause returns once every thread of the job is stopped or gone. The job stays
+// stopped until Resume, also if Pause fails.
+func (s *Sandbox) Pause(ctx context.Context) error {
+	var paused chan struct{}
+	s.updateOrder(func() {
+		if s.order.PauseNumber == 0 {
+			s.lastPauseNumber++
+			s.order.PauseNumber, s.paused = s.lastPauseNumber, make(chan struct{})
+		}
+		paused = s.paused
+	})
+	select {
+	case <-paused:
+	case <-s.done:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	return nil
+}
+
+// Resume ends a pause.
+func (s *Sandbox) Resume() {
+	s.updateOrder(func() { s.order.PauseNumber = 0 })
+}
+
+// Wait returns once every process of the sandbox is gone.
+func (s *Sandbox) Wait() Exit {
+	<-s.done
+	return s.exit
+}
+
+// Kill ends every process of the sandbox, and waits for that.
+func (s *Sandbox) Kill() {
+	_ = s.supervisor.Process.Kill() // fails only if it has exited
+	<-s.done
+}
