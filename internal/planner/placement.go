@@ -1,10 +1,25 @@
 package planner
 
 import (
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
+
+// A search tries the emptiest cells of a pool and then a pseudorandom sample,
+// so its cost does not depend on the size of the fleet. A pool of at most
+// probeCount cells is searched exhaustively.
+const (
+	emptiestProbeCount = 5
+	probeCount         = 32
+)
+
+// maxCriticalCellPercent of a cell's power goes to critical tasks while other
+// cells have room, which is less than a 35% cut leaves to customers.
+const maxCriticalCellPercent = 55
 
 // placement is a profile that fits on a cell and finishes a task by its deadline.
 type placement struct {
@@ -12,12 +27,181 @@ type placement struct {
 	profile []*ledgerpb.Segment
 }
 
+// search finds the cell on which a task finishes first. It stops at the first
+// cell that grants the request as it was made.
+type search struct {
+	planner    *Planner
+	now        int64
+	task       *ledgerpb.Task
+	demand     timeline.Demand
+	isExcluded func(*ledger.Cell) bool
+
+	// best has the profile in planner.scratch.best. It is nil if no cell fits.
+	best     *cellEntry
+	bestCost int64
+	// emptiest is the first cell that could host the task, and obstacle why the first other one could not.
+	emptiest *cellEntry
+	obstacle cause
+}
+
+func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
+	return search{planner: p, now: now, task: task, demand: newDemand(now, task, computeRemainingWork(now, task)), bestCost: Never}
+}
+
+// run searches preferredCells and then the pools that the task allows.
+func (s *search) run(preferredCells []string) {
+	fleet, spec := &s.planner.fleet, s.task.Spec
+	fleet.rankCells(s.now)
+	for _, name := range preferredCells {
+		cell := fleet.cells[name]
+		if cell != nil && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Record.Platform)) && s.probe(cell) {
+			return
+		}
+	}
+	if s.best != nil && s.getProfile()[0].Start == s.demand.Start {
+		return
+	}
+	s.planner.sampleCells(s.now, s.task, probeCount, s.probe)
+}
+
+// sampleCells calls visit for about count schedulable cells that the task may
+// use, the emptiest first, until visit returns true.
+func (p *Planner) sampleCells(now int64, task *ledgerpb.Task, count int, visit func(*cellEntry) bool) {
+	var buffer [4]*pool
+	pools := p.fleet.listPools(task.Spec, buffer[:0])
+	seed := hashID(task.Id + hashID(uint64(now)))
+	count = max(1, count/max(1, len(pools)))
+	for position := range count {
+		for poolIndex := range pools {
+			items := pools[(poolIndex+int(task.Id%1024))%len(pools)].byFreeLoad.items
+			index := position
+			if rest := len(items) - emptiestProbeCount; len(items) > count && position >= emptiestProbeCount {
+				// Equal strides from a random offset visit distinct cells at all depths of the heap.
+				index = emptiestProbeCount + (int(seed)+position*(rest/(count-emptiestProbeCount)))%rest
+			}
+			if index < len(items) && visit(items[index].cell) {
+				return
+			}
+		}
+	}
+}
+
+// probe tries the cell, and reports whether no other can be better.
+func (s *search) probe(cell *cellEntry) bool {
+	p, spec := s.planner, s.task.Spec
+	if s.isExcluded != nil && s.isExcluded(cell.Cell) {
+		return false
+	}
+	if obstacle, isBlocked := p.checkHost(s.task, cell); isBlocked {
+		if s.obstacle.reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
+			s.obstacle = obstacle
+		}
+		return false
+	}
+	if s.emptiest == nil {
+		s.emptiest = cell
+	}
+	demand := p.adaptDemand(s.now, s.task, s.demand, cell)
+	demand.End = min(demand.End, s.bestCost-1)
+	profile, found := p.fitProfile(s.now, s.task, cell, &demand)
+	if !found {
+		return false
+	}
+	cost := getEnd(profile)
+	isIdeal := len(profile) == 1 && profile[0].Start == demand.Start && profile[0].Load.Power == spec.Power
+	if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL && cell.criticalPower > 0 &&
+		cell.criticalPower+spec.Power > cell.countedPower/100*maxCriticalCellPercent {
+		cost, isIdeal = cost+2, false
+	}
+	if cost < s.bestCost {
+		s.best, s.bestCost = cell, cost
+		p.scratch.best, p.scratch.profile = p.scratch.profile, p.scratch.best
+	}
+	return isIdeal
+}
+
+// getProfile returns the profile on s.best. It is valid until the next search.
+func (s *search) getProfile() []timeline.Grant { return s.planner.scratch.best }
+
+// getBudget returns the cell's timeline without the task's own reservation. It is valid until the next call.
+func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *timeline.Timeline {
+	if task.Cell != cell.Record.Name && task.Move == nil {
+		return &cell.Timeline
+	}
+	p.scratch.budget.CopyFrom(&cell.Timeline, now)
+	ledger.AddReservations(&p.scratch.budget, task, cell.Record.Name, -1)
+	return &p.scratch.budget
+}
+
+// fitProfile returns a profile for demand on the cell, in place of the task's
+// own reservation there. It is valid until the next call.
+func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
+	p.effort++
+	profile, found := p.getBudget(now, task, cell).Fit(demand, p.scratch.profile)
+	p.scratch.profile = profile
+	return profile, found
+}
+
 // findPlacement returns a placement for remainingWork of task that starts at or
 // after earliestStart, trying preferredCells first. isExcluded may be nil.
 func (p *Planner) findPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64,
-	preferredCells []string, isExcluded func(*ledger.Cell) bool) (placement, bool) {
-	return placement{}, false
+	preferredCells []string, isExcluded func(*ledger.Cell) bool,
+) (placement, bool) {
+	search := p.newSearch(now, task)
+	search.demand, search.isExcluded = newDemand(max(now, earliestStart), task, remainingWork), isExcluded
+	if search.run(preferredCells); search.best == nil {
+		return placement{}, false
+	}
+	return placement{search.best.Cell, toSegments(search.getProfile())}, true
 }
 
-// decide gives task, a new record, its next decision, derived from its status and reservation.
-func (p *Planner) decide(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {}
+// listPreferredCells returns the cells that hold the task's checkpoint, or else those that its spec prefers.
+func (p *Planner) listPreferredCells(task *ledgerpb.Task) []string {
+	if !ledger.HasData(task.Checkpoint.GetContent()) {
+		return task.Spec.Cells
+	}
+	var names []string
+	for _, replica := range p.state.Object(task.Id).GetReplicas() {
+		if p.state.HasCopy(replica) {
+			names = append(names, replica.Cell)
+		}
+	}
+	return names
+}
+
+// assignProfile gives task, a new record, the profile on cell, and starts it if the profile begins now.
+func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) {
+	if ledger.IsStarted(task) {
+		replaceProfile(now, task, profile)
+		return
+	}
+	task.Cell, task.Reservation = cell.Record.Name, toSegments(profile)
+	task.CheckpointInterval = p.custodian.chooseCheckpointInterval(task.Spec, cell.Cell)
+	if profile[0].Start <= now+startLead {
+		p.startInstance(now, task, cell)
+	}
+}
+
+// startInstance issues an epoch to task, a new record with a reservation on cell.
+func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry) {
+	start := max(now, task.Reservation[0].Start)
+	task.WorkTime = start + p.custodian.estimateStagingTime(task, cell.Cell)
+	task.Status = ledgerpb.Status_STATUS_STARTED
+	task.Epoch++
+	if task.StartedAt == 0 {
+		task.StartedAt = start
+	}
+}
+
+// replaceProfile replaces the reservation of task, a new record of a started
+// task, from now on. profile may be empty.
+func replaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
+	running := ledger.FindSegment(task.Reservation, now)
+	task.WorkDone = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task)))
+	task.WorkTime = max(task.WorkTime, now)
+	task.Reservation = toSegments(profile)
+	// An unchanged grant keeps its start, so an agent whose clock is behind sees no gap.
+	if running != nil && len(profile) > 0 && profile[0].Start == now && profile[0].Load.Power == running.Power {
+		task.Reservation[0].Start = running.Start
+	}
+}

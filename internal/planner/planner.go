@@ -17,6 +17,13 @@ import (
 // Never is the result of NextWakeTime when no work is scheduled.
 const Never = timeline.Forever
 
+// One Tick stops after an effort of tickEffort, which takes about a
+// millisecond. The unit is one profile fit.
+const (
+	tickEffort   = 2_000
+	commitEffort = 4
+)
+
 // Planner decides for one shard. Every replica has one and calls Observe; only
 // the leader calls the other methods. It is not safe for concurrent use.
 //
@@ -24,45 +31,145 @@ const Never = timeline.Forever
 type Planner struct {
 	state     *ledger.State
 	custodian *custodian
-	changes   []*ledger.Change
-	errs      []error
+	fleet     fleet
+	tenants   tenantIndex
+	backlog   backlog
+	scratch   scratch
+
+	leaderSince int64
+	// audit is the record of the command in progress, until its first transaction takes it.
+	audit *ledgerpb.AuditRecord
+	// effort counts the work of the Tick in progress, in profile fits.
+	effort  int
+	changes []*ledger.Change
+	errs    []error
+}
+
+// scratch holds buffers that each search for a placement reuses.
+type scratch struct {
+	budget        timeline.Timeline
+	profile, best []timeline.Grant
 }
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state}
+	p := &Planner{state: state, fleet: newFleet(), tenants: newTenantIndex(), backlog: newBacklog()}
 	p.custodian = newCustodian(p)
+	existing := &ledger.Change{}
+	for cell := range state.Cells("") {
+		existing.Cells = append(existing.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
+	}
+	for _, task := range state.Tasks() {
+		existing.Tasks = append(existing.Tasks, ledger.Replacement[ledgerpb.Task]{New: task})
+	}
+	for _, object := range state.Objects() {
+		existing.Objects = append(existing.Objects, ledger.Replacement[ledgerpb.Object]{New: object})
+	}
+	p.Observe(existing)
 	return p
 }
 
 // Observe updates the indexes after the caller has applied, reverted or loaded
 // change. The planner observes the changes of Execute and Tick by itself.
 func (p *Planner) Observe(change *ledger.Change) {
+	for _, cell := range change.Cells {
+		if cell.New != nil {
+			p.fleet.putCell(p.state.Time(), cell.Old, p.state.Cell(cell.New.Name))
+		}
+	}
+	for _, task := range change.Tasks {
+		p.observeTask(task.Old, task.New)
+	}
+	for _, cell := range change.Cells {
+		if cell.New == nil && cell.Old != nil {
+			p.fleet.removeCell(cell.Old.Name)
+		}
+	}
+	if len(change.Quotas) > 0 || change.Policy.New != nil {
+		p.observeQuotas(change)
+	}
 	p.custodian.observe(change)
+}
+
+func (p *Planner) observeTask(old, task *ledgerpb.Task) {
+	if old == nil && task == nil {
+		return
+	}
+	p.fleet.replaceTask(old, task)
+	owner := p.replaceTenantUsage(old, task)
+	if old != nil && needsWaiter(old) {
+		p.removeWaiter(p.backlog.waiters[old.Id])
+	}
+	if task != nil && needsWaiter(task) {
+		p.addWaiter(task, owner)
+	}
 }
 
 // BecomeLeader restarts the timers that are not in the ledger. The caller has
 // applied every entry of earlier terms.
 func (p *Planner) BecomeLeader(now int64) {
-	p.custodian.becomeLeader(max(now, p.state.Time()))
+	p.leaderSince = max(now, p.state.Time())
+	p.custodian.becomeLeader(p.leaderSince)
 }
 
 // Execute runs a validated command. Its result may be revealed once the
 // ledger's present sequence has committed.
 func (p *Planner) Execute(now int64, command *ledgerpb.Command) *ledgerpb.Result {
-	return p.custodian.execute(max(now, p.state.Time()), command)
+	p.audit = command.Audit
+	result := p.executeCommand(max(now, p.state.Time()), command)
+	p.audit = nil
+	return result
+}
+
+func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb.Result {
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Submit:
+		return p.submitTask(now, kind.Submit)
+	case *ledgerpb.Command_Plan:
+		return p.planTask(now, kind.Plan)
+	case *ledgerpb.Command_Explain:
+		return p.explainTask(now, kind.Explain)
+	case *ledgerpb.Command_Cancel:
+		return p.cancelTask(now, kind.Cancel)
+	case *ledgerpb.Command_Approve:
+		return p.approveTask(now, kind.Approve)
+	case *ledgerpb.Command_Publish:
+		return p.publishTelemetry(now, kind.Publish)
+	case *ledgerpb.Command_SetPolicy:
+		return p.setPolicy(now, kind.SetPolicy)
+	case *ledgerpb.Command_SetQuota:
+		return p.setQuota(now, kind.SetQuota)
+	case *ledgerpb.Command_PutSettings:
+		return p.putSettings(now, kind.PutSettings)
+	}
+	switch kind := command.GetReport().GetKind().(type) {
+	case *ledgerpb.Report_Progress:
+		return p.recordProgress(now, command.GetReport().Cell, kind.Progress)
+	case *ledgerpb.Report_Exit:
+		return p.recordExit(now, command.GetReport().Cell, kind.Exit)
+	}
+	return p.custodian.execute(now, command)
 }
 
 // Tick does a bounded amount of the work that is due by now. If more remains,
 // NextWakeTime is at most now afterwards.
 func (p *Planner) Tick(now int64) {
-	p.custodian.tick(max(now, p.state.Time()))
+	now = max(now, p.state.Time())
+	p.effort = 0
+	p.serveAlarms(now)
+	p.custodian.tick(now)
+	p.promoteWaiters()
+	p.visitCells(now)
+	p.retryWaiters(now)
 }
 
 // NextWakeTime returns when Tick next has work, which may be in the past, or
 // Never. Any other call may change it.
 func (p *Planner) NextWakeTime() int64 {
-	return p.custodian.nextWakeTime()
+	if len(p.tenants.underShare) > 0 {
+		return 0
+	}
+	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.custodian.nextWakeTime())
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.
@@ -93,6 +200,8 @@ func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.T
 // commit applies the transaction and observes it. On error, the state is
 // unchanged and the error is kept for TakeErrors.
 func (p *Planner) commit(transaction *ledgerpb.Transaction) error {
+	transaction.Audit, p.audit = p.audit, nil
+	p.effort += commitEffort * (1 + len(transaction.Tasks))
 	p.custodian.completeTransaction(transaction)
 	change, err := p.state.Apply(transaction)
 	if err != nil {

@@ -51,6 +51,12 @@ type Timeline struct {
 // New returns a timeline with zero limits and no reservations.
 func New() Timeline { return Timeline{steps: []Step{{}}} }
 
+// CopyFrom makes t a copy of other from the time from on, reusing the storage of t.
+func (t *Timeline) CopyFrom(other *Timeline, from int64) {
+	t.steps = append(t.steps[:0], other.Steps(from)...)
+	t.steps[0].Start = max(t.steps[0].Start, from)
+}
+
 // Clone returns an independent copy.
 func (t *Timeline) Clone() Timeline { return Timeline{steps: slices.Clone(t.steps)} }
 

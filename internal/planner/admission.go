@@ -1,0 +1,268 @@
+package planner
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// maxWork bounds the microjoules of one task, far below overflow: 30 MW for a year.
+const maxWork = 1e18
+
+// maxSuggestionHorizon is how many milliseconds ahead a suggested deadline may lie.
+const maxSuggestionHorizon = 30 * 24 * 3_600_000
+
+func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Task {
+	return &ledgerpb.Task{
+		Id: p.state.Sequence() + 1, Tenant: command.Tenant, RequestId: command.RequestId, Spec: command.Spec,
+		Revision: 1, Status: ledgerpb.Status_STATUS_PENDING, SubmittedAt: now,
+	}
+}
+
+// submitTask commits the first decision of a request, or returns the task that an earlier submission created.
+func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
+	if existing := p.state.FindTask(command.Tenant, command.RequestId); existing != nil {
+		if !proto.Equal(existing.Spec, command.Spec) {
+			return refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "request_id %q is in use with a different spec", command.RequestId)
+		}
+		return &ledgerpb.Result{Task: existing}
+	}
+	if command.ForwardTo != nil {
+		return p.forwardTask(now, command, *command.ForwardTo)
+	}
+	owner := p.getTenant(command.Tenant)
+	if limit := p.getQuota(command.Tenant).liveTasks; owner.liveTasks >= limit {
+		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, limit %d", command.Tenant, owner.liveTasks, limit)
+	}
+	task := p.newTask(now, command)
+	displaced := p.admitTask(now, task, owner)
+	if command.OverflowTo != nil && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
+		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
+		return p.forwardTask(now, command, *command.OverflowTo)
+	}
+	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+}
+
+// forwardTask commits a pointer to the shard that decides the request.
+func (p *Planner) forwardTask(now int64, command *ledgerpb.SubmitCommand, shard uint32) *ledgerpb.Result {
+	pointer := p.newTask(now, command)
+	pointer.Status, pointer.OwnerShard, pointer.FinishedAt = ledgerpb.Status_STATUS_FORWARDED, shard, now
+	return p.commitResult(p.newTransaction(now, pointer), &ledgerpb.Result{Task: pointer})
+}
+
+// admitTask decides task, a new record that is pending and has no reservation.
+// It changes no state, and returns the next revisions of the tasks that must make room.
+func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
+	if p.rejectInfeasible(now, task) {
+		return nil
+	}
+	canWait := now < computeExpiry(task)
+	if threshold := p.state.Policy().ApprovalThreshold; threshold > 0 && task.Spec.Power > threshold && !task.Approved {
+		why := cause{umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold}
+		if canWait {
+			addDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, why)
+		} else {
+			rejectTask(now, task, why.withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
+		}
+		return nil
+	}
+	outlook := p.reserveTask(now, task, owner)
+	switch {
+	case outlook.isReserved:
+	case canWait:
+		waitlistTask(now, task, outlook)
+	default:
+		p.rejectExpired(now, task, outlook.obstacle)
+	}
+	return outlook.displaced
+}
+
+// waitlistTask defers task, a new record, without a reservation.
+func waitlistTask(now int64, task *ledgerpb.Task, outlook outlook) {
+	decideWithCause(now, task, outlook.obstacle)
+	if outlook.end > 0 {
+		task.Decision.WindowStart, task.Decision.WindowEnd = outlook.start, outlook.end
+	}
+}
+
+// rejectInfeasible rejects task, a new record, if not even an empty fleet could finish it.
+func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
+	spec := task.Spec
+	var buffer [4]*pool
+	best, cellCount := rating{}, 0
+	for _, pool := range p.fleet.listPools(spec, buffer[:0]) {
+		best, cellCount = best.include(pool.getRating()), cellCount+len(pool.members)
+	}
+	if cellCount == 0 && len(spec.Platforms) > 0 {
+		rejectTask(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
+		return true
+	}
+	power := spec.Power
+	if cellCount > 0 {
+		if power = min(power, best.load.Power); spec.Heat > best.load.Heat {
+			power = min(power, timeline.MulDiv(spec.Power, best.load.Heat, spec.Heat))
+		}
+		if why, isExceeded := checkRating(spec, best); isExceeded || power < spec.MinPower {
+			if decision := rejectTask(now, task, why); power < spec.MinPower {
+				decision.SuggestedPower = power
+			}
+			return true
+		}
+	}
+	if why, isExceeded := p.checkQuotaSize(task); isExceeded {
+		rejectTask(now, task, why)
+		return true
+	}
+	start := max(now, spec.EarliestStart)
+	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, power)) + getPaddingTime(spec) + finishMargin
+	if start+neededTime > spec.Deadline {
+		why := cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start)}
+		rejectTask(now, task, why).SuggestedDeadline = start + neededTime + RejectionMargin
+		return true
+	}
+	return false
+}
+
+// checkRating returns the first resource of which spec needs more than best.
+func checkRating(spec *ledgerpb.Spec, best rating) (cause, bool) {
+	const reason = umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY
+	minLoad := getMinLoad(spec)
+	switch {
+	case minLoad.Power > best.load.Power:
+		return cause{reason, umbrav1.Resource_RESOURCE_POWER, minLoad.Power, best.load.Power}, true
+	case spec.MemoryBytes > best.memory:
+		return cause{reason, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, best.memory}, true
+	case computeReservedBytes(spec) > best.storage:
+		return cause{reason, umbrav1.Resource_RESOURCE_STORAGE, computeReservedBytes(spec), best.storage}, true
+	}
+	return cause{reason, umbrav1.Resource_RESOURCE_HEAT, minLoad.Heat, best.load.Heat}, minLoad.Heat > best.load.Heat
+}
+
+// checkQuotaSize returns the limit that the task exceeds by itself, if any.
+func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (cause, bool) {
+	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
+		return cause{umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork}, true
+	}
+	return p.checkQuota(task, &tenant{name: task.Tenant})
+}
+
+// rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
+func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, why cause) {
+	search := p.newSearch(now, task)
+	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
+	p.fleet.rankCells(now)
+	p.sampleCells(now, task, 2, search.probe)
+	decision := rejectTask(now, task, why)
+	if search.best != nil {
+		decision.SuggestedDeadline = getEnd(search.getProfile()) + RejectionMargin
+	}
+}
+
+// planTask returns the decision that a submission would get now.
+func (p *Planner) planTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
+	task := p.newTask(now, command)
+	p.admitTask(now, task, p.getTenant(command.Tenant))
+	p.addSuggestions(now, task)
+	return &ledgerpb.Result{Task: task}
+}
+
+// explainTask returns the task with its present outlook in place of its decision.
+func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result {
+	old, refusal := p.findTask(key)
+	if refusal != nil {
+		return refusal
+	}
+	task := copyTask(old)
+	task.Revision = old.Revision
+	switch {
+	case isAwaitingApproval(task):
+		task.Decision = proto.CloneOf(task.Decision)
+		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
+	case len(task.Reservation) > 0 || ledger.IsStarted(task):
+		isAsRequested := isAsRequested(now, task, appendGrants(nil, task.Reservation, now))
+		decideWithCause(now, task, p.findObstacle(now, task, p.fleet.cells[task.Cell], isAsRequested))
+	default:
+		search := p.newSearch(now, task)
+		search.run(p.listPreferredCells(task))
+		outlook := search.describeOutlook()
+		if why, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
+			outlook.obstacle = why
+		}
+		waitlistTask(now, task, outlook)
+	}
+	p.addSuggestions(now, task)
+	task.Decision.Version = 0
+	return &ledgerpb.Result{Task: task}
+}
+
+// addSuggestions adds to the uncommitted deferral of task the power that could
+// start now and, without a reservation, a deadline that would fit.
+func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
+	decision, spec := task.Decision, task.Spec
+	if decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
+		return
+	}
+	start := max(now, spec.EarliestStart)
+	p.fleet.rankCells(now)
+	p.sampleCells(now, task, probeCount, func(cell *cellEntry) bool {
+		free := cell.Timeline.MinimumFree(start, start+spec.Duration+getPaddingTime(spec)).Minus(p.newCellDemand(now, task, cell).Headroom)
+		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
+		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower {
+			decision.SuggestedPower = max(decision.SuggestedPower, power)
+		}
+		return false
+	})
+	if !decision.WindowReserved {
+		rejected := copyTask(task)
+		p.rejectExpired(now, rejected, cause{})
+		if deadline := rejected.Decision.SuggestedDeadline; deadline > spec.Deadline+RejectionMargin {
+			decision.SuggestedDeadline = deadline
+		}
+	}
+}
+
+func (p *Planner) findTask(key *ledgerpb.TaskKey) (*ledgerpb.Task, *ledgerpb.Result) {
+	task := p.state.FindTask(key.GetTenant(), key.GetRequestId())
+	if task == nil {
+		return nil, refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "tenant %q has no task with request_id %q", key.GetTenant(), key.GetRequestId())
+	}
+	return task, nil
+}
+
+func (p *Planner) cancelTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result {
+	old, refusal := p.findTask(key)
+	if refusal != nil {
+		return refusal
+	}
+	task := copyTask(old)
+	finishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+	return p.commitResult(p.newTransaction(now, task), &ledgerpb.Result{Task: task})
+}
+
+func isAwaitingApproval(task *ledgerpb.Task) bool {
+	return task.Decision.GetOutcome() == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL
+}
+
+// approveTask decides an approved task afresh, or rejects a denied one. A repeated approval changes nothing.
+func (p *Planner) approveTask(now int64, command *ledgerpb.ApproveCommand) *ledgerpb.Result {
+	old, refusal := p.findTask(command.Key)
+	switch {
+	case refusal != nil:
+		return refusal
+	case old.Approved && command.Approved:
+		return &ledgerpb.Result{Task: old}
+	case !isAwaitingApproval(old):
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "task %q does not need approval: its outcome is %s", old.RequestId, old.Decision.Outcome)
+	}
+	task := copyTask(old)
+	var displaced []*ledgerpb.Task
+	if task.Approved = command.Approved; task.Approved {
+		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
+	} else {
+		rejectTask(now, task, getCause(old).withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED))
+	}
+	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+}

@@ -1,0 +1,339 @@
+package planner
+
+import (
+	"math/bits"
+
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// minRetryDelay is the least milliseconds between two searches for one waiter.
+const minRetryDelay = 500
+
+// backlog indexes the waiters: the tasks that need another transaction from the planner.
+//
+// Each waiter has one alarm, which follows from its record alone: the start of
+// its reservation, or the time at which it must be rejected. Alarms are served
+// before all other work, and keep the promise that no deferral is overdue.
+//
+// A waiter is also in the queues of the pools that it may use, from which a cell
+// with free load takes work, and it has a retry time at which it searches for a
+// cell itself. Those two only improve the schedule.
+type backlog struct {
+	waiters         map[uint64]*waiter
+	alarms, retries *btree.BTreeG[queueItem]
+}
+
+type waiter struct {
+	task  *ledgerpb.Task
+	owner *tenant
+	// alarm, retry and rank are the waiter's keys in the alarms, the retries and the queues.
+	alarm, retry, rank int64
+	tier               tier
+}
+
+// tier selects the queues that a waiter is in.
+type tier int8
+
+const (
+	tierWithinShare tier = iota
+	// tierOverShare gets only the load that no waiter of the first tier can use.
+	tierOverShare
+	// tierOverQuota is in no queue until its tenant's usage falls.
+	tierOverQuota
+	// tierUnqueued cannot use free load now.
+	tierUnqueued
+)
+
+// queueItem orders waiters by key, and then by age.
+type queueItem struct {
+	key    int64
+	id     uint64
+	waiter *waiter
+}
+
+func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.task.Id, w} }
+
+func (a queueItem) precedes(b queueItem) bool { return a.key < b.key || a.key == b.key && a.id < b.id }
+
+func newQueue() *btree.BTreeG[queueItem] {
+	return btree.NewBTreeGOptions(queueItem.precedes, btree.Options{NoLocks: true})
+}
+
+// sizeClassCount covers lowest powers from 1 W to 32 kW, in powers of two.
+const sizeClassCount = 16
+
+// waitQueues holds a pool's waiters by tier and size class, so that a search
+// for a waiter that fits a given free load skips the larger ones unseen.
+type waitQueues struct {
+	bySize [tierOverQuota][sizeClassCount]*btree.BTreeG[queueItem]
+	count  int
+}
+
+func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
+
+func newBacklog() backlog {
+	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue()}
+}
+
+func (b *backlog) getNextWakeTime() int64 {
+	wakeTime := int64(Never)
+	for _, queue := range []*btree.BTreeG[queueItem]{b.alarms, b.retries} {
+		if item, found := queue.Min(); found {
+			wakeTime = min(wakeTime, item.key)
+		}
+	}
+	return wakeTime
+}
+
+func needsWaiter(task *ledgerpb.Task) bool {
+	return !ledger.IsStarted(task) || computeUncoveredWork(task) > 0
+}
+
+// isBooked reports whether the task has a reservation and no instance yet.
+func isBooked(task *ledgerpb.Task) bool { return !ledger.IsStarted(task) && len(task.Reservation) > 0 }
+
+// computeExpiry returns when a task without a covering reservation is rejected.
+func computeExpiry(task *ledgerpb.Task) int64 {
+	return max(getReservationEnd(task), min(computeLatestStart(task), task.Spec.Deadline-RejectionMargin))
+}
+
+func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
+	w := &waiter{task: task, owner: owner, alarm: computeExpiry(task), retry: Never, rank: computeLatestStart(task), tier: tierUnqueued}
+	now := p.state.Time()
+	p.backlog.waiters[task.Id] = w
+	switch {
+	case isBooked(task):
+		w.alarm = task.Reservation[0].Start - startLead
+	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
+		// The move ends in a new record, by a transfer or an abort.
+		w.alarm = Never
+	case isAwaitingApproval(task) || task.Move != nil:
+	case task.Revision == 1:
+		p.scheduleRetry(now, w)
+	default:
+		p.setRetry(w, now)
+	}
+	p.backlog.alarms.Set(w.newItem(w.alarm))
+	if !isAwaitingApproval(task) && !ledger.IsStarted(task) && task.Spec.EarliestStart <= now {
+		p.setTier(w, tierWithinShare)
+	}
+}
+
+func (p *Planner) removeWaiter(w *waiter) {
+	p.setTier(w, tierUnqueued)
+	p.setRetry(w, Never)
+	p.backlog.alarms.Delete(w.newItem(w.alarm))
+	delete(p.backlog.waiters, w.task.Id)
+}
+
+func (p *Planner) setRetry(w *waiter, retry int64) {
+	if w.retry != Never {
+		p.backlog.retries.Delete(w.newItem(w.retry))
+	}
+	if w.retry = retry; retry != Never {
+		p.backlog.retries.Set(w.newItem(retry))
+	}
+}
+
+// scheduleRetry sets the next search of a waiter whose last one failed. The delay
+// doubles with its age and halves toward its expiry, so a waiter of any
+// lifetime searches a logarithmic number of times.
+func (p *Planner) scheduleRetry(now int64, w *waiter) {
+	retry := now + max(minRetryDelay, min(4*minRetryDelay+now-w.task.Decision.DecidedAt, (w.alarm-now)/2))
+	if earliestStart := w.task.Spec.EarliestStart; earliestStart > now {
+		retry = min(retry, earliestStart)
+	}
+	if retry >= w.alarm {
+		retry = Never
+	}
+	p.setRetry(w, retry)
+}
+
+// setTier moves the waiter to the queues of another tier.
+func (p *Planner) setTier(w *waiter, target tier) {
+	if w.tier == target {
+		return
+	}
+	item, owner, size := w.newItem(w.rank), w.owner, getSizeClass(w.task.Spec.MinPower)
+	var buffer [4]*pool
+	for _, pool := range p.fleet.listPools(w.task.Spec, buffer[:0]) {
+		queues := &pool.queues
+		if w.tier < tierOverQuota && queues.bySize[w.tier][size] != nil {
+			if _, found := queues.bySize[w.tier][size].Delete(item); found {
+				queues.count--
+			}
+		}
+		if target < tierOverQuota {
+			if queues.bySize[target][size] == nil {
+				queues.bySize[target][size] = newQueue()
+			}
+			queues.bySize[target][size].Set(item)
+			queues.count++
+		}
+	}
+	if target == tierOverShare || target == tierOverQuota {
+		if owner.demoted == nil {
+			owner.demoted = newQueue()
+		}
+		owner.demoted.Set(item)
+	} else if w.tier == tierOverShare || w.tier == tierOverQuota {
+		if owner.demoted.Delete(item); owner.demoted.Len() == 0 {
+			owner.demoted = nil
+		}
+	}
+	w.tier = target
+}
+
+// findTier returns the tier that the waiter belongs in, given its tenant's present usage.
+func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
+	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
+		return tierOverQuota
+	}
+	if p.classify(task, owner) == classOverShare {
+		return tierOverShare
+	}
+	return tierWithinShare
+}
+
+// promoteWaiters returns demoted waiters to a better tier, as far as their tenant's fallen usage allows.
+func (p *Planner) promoteWaiters() {
+	for len(p.tenants.underShare) > 0 && p.effort < tickEffort {
+		owner := p.tenants.underShare[0]
+		// usage assumes that each promoted waiter gets a reservation.
+		usage := *owner
+		for owner.demoted != nil {
+			item, _ := owner.demoted.Min()
+			w := item.waiter
+			target := p.findTier(w.task, &usage)
+			if target >= w.tier {
+				break
+			}
+			p.effort++
+			if w.tier == tierOverQuota {
+				p.setRetry(w, 0)
+			}
+			p.setTier(w, tierWithinShare)
+			usage.power += w.task.Spec.Power
+			usage.reservedWork += computeQuotaWork(w.task)
+		}
+		owner.isUnderShare = false
+		p.tenants.underShare = p.tenants.underShare[1:]
+	}
+}
+
+// serveAlarms starts the reservations that are due, and rejects the waiters that have expired.
+func (p *Planner) serveAlarms(now int64) {
+	for p.effort < tickEffort {
+		item, found := p.backlog.alarms.Min()
+		if !found || item.key > now {
+			return
+		}
+		w := item.waiter
+		task := copyTask(w.task)
+		switch {
+		case isBooked(task):
+			p.startBookedTask(now, task)
+		case isAwaitingApproval(task):
+			rejectTask(now, task, getCause(task).withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
+		case ledger.IsAccepting(task.Decision.Outcome):
+			p.setAlarm(w, now+minRetryDelay)
+			p.retryWaiter(now, w)
+			continue
+		default:
+			p.rejectExpired(now, task, getCause(task))
+		}
+		if p.commit(p.newTransaction(now, task)) != nil {
+			p.setAlarm(w, now+minRetryDelay)
+		}
+	}
+}
+
+func (p *Planner) setAlarm(w *waiter, alarm int64) {
+	p.backlog.alarms.Delete(w.newItem(w.alarm))
+	w.alarm = alarm
+	p.backlog.alarms.Set(w.newItem(alarm))
+}
+
+// startBookedTask starts task, a new record whose reservation is due, or returns it to the waitlist.
+func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
+	cell := p.fleet.cells[task.Cell]
+	why, isBlocked := p.checkHost(task, cell)
+	if !isBlocked && (now > computeLatestStart(task)+getPaddingTime(task.Spec)+finishMargin || now >= getReservationEnd(task)) {
+		// The shard had no leader when the reservation began.
+		why, isBlocked = cause{
+			umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME,
+			computeRemainingWork(now, task) / task.Spec.Power, max(0, task.Spec.Deadline-now),
+		}, true
+	}
+	if isBlocked {
+		p.revokeReservation(now, task, why)
+		return
+	}
+	why = getCause(task)
+	if profile := appendGrants(p.scratch.profile[:0], task.Reservation, now); isAsRequested(now, task, profile) {
+		why = p.findObstacle(now, task, cell, true).withReason(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	}
+	if p.startInstance(now, task, cell); !ledger.IsAccepting(task.Decision.Outcome) {
+		decideWithCause(now, task, why)
+	}
+}
+
+// revokeReservation returns task, a new record of a booked task, to the waitlist, or rejects it if that is too late.
+func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, why cause) {
+	task.Cell, task.Reservation = "", nil
+	if now >= computeExpiry(task) {
+		p.rejectExpired(now, task, why)
+	} else {
+		decideWithCause(now, task, why)
+	}
+}
+
+// retryWaiters searches again for the waiters whose retry time has come.
+func (p *Planner) retryWaiters(now int64) {
+	for p.effort < tickEffort {
+		item, found := p.backlog.retries.Min()
+		if !found || item.key > now {
+			return
+		}
+		p.retryWaiter(now, item.waiter)
+	}
+}
+
+func (p *Planner) retryWaiter(now int64, w *waiter) {
+	p.effort++
+	p.scheduleRetry(now, w)
+	task := copyTask(w.task)
+	if ledger.IsStarted(task) {
+		p.retryStartedTask(now, w.task)
+		return
+	}
+	if outlook := p.reserveTask(now, task, w.owner); outlook.isReserved {
+		_ = p.commit(p.newTransaction(now, append(outlook.displaced, task)...))
+	} else if task.Spec.EarliestStart <= now {
+		p.setTier(w, p.findTier(task, w.owner))
+	}
+}
+
+// retryStartedTask tries to cover a started task on its own cell and then on
+// another. Once its reservation is over, its decision says that it waits.
+func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
+	task := copyTask(old)
+	if displaced, found := p.continueTask(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED); found {
+		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
+		return
+	}
+	if p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
+		return
+	}
+	why := p.findObstacle(now, task, p.fleet.cells[task.Cell], false)
+	if replaceProfile(now, task, nil); now >= computeExpiry(task) {
+		p.rejectExpired(now, task, why)
+	} else {
+		decideWithCause(now, task, why)
+	}
+	_ = p.commit(p.newTransaction(now, task))
+}

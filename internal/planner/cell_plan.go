@@ -1,0 +1,301 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// lossCost is the least cost of a plan that leaves a started task without a
+// profile. It exceeds the cost of any plan that only changes profiles.
+const lossCost = 1 << 20
+
+// cellPlan is a draft of one cell's reservations, for removing an overcommit.
+// A lower limit causes one, and so does a task that is added regardless of the
+// free load. The draft resolves it in order of harm:
+//
+//  1. It revokes reservations that have not started, which loses no work.
+//  2. It throttles or suspends started tasks that still finish in time.
+//  3. It takes the profile from started tasks, the least work for each watt first.
+//
+// Critical tasks yield only after all others. Last, it gives back what the later
+// steps made unnecessary.
+type cellPlan struct {
+	planner *Planner
+	now     int64
+	cell    *cellEntry
+	budget  timeline.Timeline
+	holders []holder
+	// incoming is the profile of the task for which makeRoom made room.
+	incoming []timeline.Grant
+	cost     int64
+}
+
+// holder is a task with a reservation on the cell.
+type holder struct {
+	task              *ledgerpb.Task
+	rank              class
+	original, profile []timeline.Grant
+	// isRunning is false for a future reservation and for the target of a move.
+	isRunning bool
+	slack     int64
+	// The draft may change the profile if canYield, and remove it if canLose.
+	canYield, canLose bool
+	isChanged         bool
+}
+
+func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
+	plan := &cellPlan{planner: p, now: now, cell: cell, holders: make([]holder, 0, cell.TaskCount())}
+	plan.budget.CopyFrom(&cell.Timeline, now)
+	grants := make([]timeline.Grant, 0, 2*cell.TaskCount())
+	for task := range cell.Tasks() {
+		first, isResident := len(grants), task.Cell == cell.Record.Name
+		if isResident {
+			grants = appendGrants(grants, task.Reservation, now)
+		} else {
+			move := task.Move
+			grants = appendGrants(grants, move.Reservation, now)
+			grants = appendGrants(grants, []*ledgerpb.Segment{{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat}}, now)
+		}
+		if profile := slices.Clip(grants[first:]); len(profile) > 0 {
+			plan.holders = append(plan.holders, holder{
+				task: task, rank: p.classify(task, p.getTenant(task.Tenant)), original: profile, profile: profile,
+				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
+			})
+		}
+	}
+	p.effort += 1 + len(plan.holders)/2
+	return plan
+}
+
+// shedTo changes the draft to fit limits.
+func (c *cellPlan) shedTo(limits []timeline.Limit) {
+	c.budget.SetLimits(limits)
+	for index := range c.holders {
+		c.holders[index].canYield, c.holders[index].canLose = true, true
+	}
+	c.resolveOvercommit()
+}
+
+// makeRoom adds the task, which has the class rank, to the draft if others can yield to it.
+func (c *cellPlan) makeRoom(task *ledgerpb.Task, rank class) bool {
+	fixed := &c.planner.scratch.budget
+	demand := c.planner.newCellDemand(c.now, task, c.cell)
+	c.holders = slices.DeleteFunc(c.holders, func(holder holder) bool {
+		if holder.task.Id == task.Id {
+			c.budget.RemoveProfile(holder.profile)
+		}
+		return holder.task.Id == task.Id
+	})
+	fixed.CopyFrom(&c.budget, c.now)
+	for index := range c.holders {
+		holder := &c.holders[index]
+		if holder.setPermissions(task, rank); holder.canYield {
+			fixed.RemoveProfile(holder.profile)
+		}
+	}
+	var found bool
+	if c.incoming, found = fixed.Fit(&demand, nil); !found {
+		return false
+	}
+	c.budget.AddProfile(c.incoming)
+	return c.resolveOvercommit()
+}
+
+// setPermissions decides what the holder gives up for a task of the class rank.
+// Only a critical task, or one within its tenant's share against one beyond it,
+// can cost a started task its profile.
+func (h *holder) setPermissions(task *ledgerpb.Task, rank class) {
+	switch {
+	case h.task.Move != nil:
+	case h.isRunning:
+		h.canLose = h.rank < rank && (rank == classCritical || h.rank == classOverShare)
+		h.canYield = h.canLose || h.rank <= rank && !h.task.Spec.ForbidSuspension
+	default:
+		h.canLose = h.rank < rank || ledger.IsStarted(task) && h.rank != classCritical
+		h.canYield = h.canLose
+	}
+}
+
+// resolveOvercommit changes holders until the draft fits, and reports whether it does.
+func (c *cellPlan) resolveOvercommit() bool {
+	var candidates []*holder
+	for index := range c.holders {
+		if holder := &c.holders[index]; holder.canYield && c.isInOvercommit(holder) {
+			candidates = append(candidates, holder)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *holder) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority), cmp.Compare(b.slack, a.slack))
+	})
+	criticalIndex, _ := slices.BinarySearchFunc(candidates, classCritical, func(h *holder, rank class) int { return cmp.Compare(h.rank, rank) })
+	for _, group := range [][]*holder{candidates[:criticalIndex], candidates[criticalIndex:]} {
+		c.revokeReservations(group)
+		c.postponeTasks(group)
+		c.dropTasks(group)
+	}
+	if _, found := c.budget.FindOvercommit(c.now); found {
+		return false
+	}
+	for _, isRunning := range []bool{true, false} {
+		for _, holder := range slices.Backward(candidates) {
+			if holder.isChanged && holder.isRunning == isRunning {
+				c.restoreHolder(holder)
+			}
+		}
+	}
+	return true
+}
+
+func (c *cellPlan) isInOvercommit(h *holder) bool {
+	return slices.ContainsFunc(h.profile, func(grant timeline.Grant) bool {
+		free := c.budget.MinimumFree(grant.Start, grant.End)
+		return free.Power < 0 && grant.Load.Power > 0 || free.Heat < 0 && grant.Load.Heat > 0
+	})
+}
+
+func (c *cellPlan) setProfile(h *holder, profile []timeline.Grant) {
+	c.budget.RemoveProfile(h.profile)
+	c.budget.AddProfile(profile)
+	h.profile, h.isChanged = profile, true
+}
+
+func (c *cellPlan) revokeReservations(group []*holder) {
+	for _, holder := range group {
+		if !holder.isRunning && c.isInOvercommit(holder) {
+			c.setProfile(holder, nil)
+		}
+	}
+}
+
+func (c *cellPlan) postponeTasks(group []*holder) {
+	for _, holder := range group {
+		if holder.isRunning && c.isInOvercommit(holder) {
+			c.refitHolder(holder)
+		}
+	}
+}
+
+// refitHolder gives a running holder a profile within the free load, if one finishes it in time.
+func (c *cellPlan) refitHolder(h *holder) {
+	p := c.planner
+	p.effort += 2
+	demand := p.newCellDemand(c.now, h.task, c.cell)
+	c.budget.RemoveProfile(h.profile)
+	profile, found := c.budget.Fit(&demand, p.scratch.profile)
+	if p.scratch.profile = profile; found {
+		h.profile, h.isChanged = slices.Clone(profile), true
+	}
+	c.budget.AddProfile(h.profile)
+}
+
+// dropTasks takes the profile from running holders until none that can lose it is in an overcommit.
+func (c *cellPlan) dropTasks(group []*holder) {
+	for {
+		step, found := c.budget.FindOvercommit(c.now)
+		if !found {
+			return
+		}
+		excess := max(-step.Free().Power, -step.Free().Heat)
+		getLossPerWatt := func(h *holder) int64 {
+			return ledger.EstimateWorkDone(h.task, c.now) / min(excess, h.task.Spec.Power)
+		}
+		var victim *holder
+		for _, holder := range group {
+			if holder.canLose && c.isInOvercommit(holder) && (victim == nil || cmp.Or(
+				cmp.Compare(holder.rank, victim.rank), cmp.Compare(holder.task.Spec.Priority, victim.task.Spec.Priority),
+				compareBools(holder.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
+				cmp.Compare(getLossPerWatt(holder), getLossPerWatt(victim))) < 0) {
+				victim = holder
+			}
+		}
+		if victim == nil {
+			return
+		}
+		c.setProfile(victim, nil)
+	}
+}
+
+func compareBools(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case b:
+		return -1
+	}
+	return 1
+}
+
+// restoreHolder gives a changed holder its original profile if that fits again,
+// or else any profile if it has none, and adds what remains to the cost.
+func (c *cellPlan) restoreHolder(h *holder) {
+	c.budget.RemoveProfile(h.profile)
+	c.budget.AddProfile(h.original)
+	changed := h.profile
+	h.profile = h.original
+	if !c.isInOvercommit(h) {
+		h.isChanged = false
+		return
+	}
+	c.setProfile(h, changed)
+	c.cost++
+	if h.isRunning && len(h.profile) == 0 {
+		if c.refitHolder(h); len(h.profile) == 0 {
+			c.cost += lossCost + ledger.EstimateWorkDone(h.task, c.now)/1000
+		}
+	}
+}
+
+// listRevisions returns the next revisions of the holders that the draft has changed.
+func (c *cellPlan) listRevisions(reason umbrav1.ReasonCode) []*ledgerpb.Task {
+	var tasks []*ledgerpb.Task
+	for index := range c.holders {
+		if holder := &c.holders[index]; holder.isChanged {
+			tasks = append(tasks, c.reviseHolder(holder, reason))
+		}
+	}
+	return tasks
+}
+
+func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.Task {
+	if h.task.Cell != c.cell.Record.Name {
+		return withoutMove(h.task)
+	}
+	task := copyTask(h.task)
+	c.budget.RemoveProfile(h.profile)
+	why := findShortfall(&c.budget, h.original[0].Start, task).withReason(reason)
+	c.budget.AddProfile(h.profile)
+	switch {
+	case !h.isRunning:
+		task.Cell, task.Reservation = "", nil
+	case len(h.profile) == 0 && task.Spec.ForbidSuspension:
+		fenceInstance(c.now, task)
+		task.Status, task.Cell, task.Reservation = ledgerpb.Status_STATUS_PENDING, "", nil
+	default:
+		if replaceProfile(c.now, task, h.profile); computeRemainingWork(c.now, task) == 0 {
+			// Only padding was left, and the exit report is on its way.
+			return task
+		}
+	}
+	if len(task.Reservation) == 0 && c.now >= computeExpiry(task) {
+		rejectTask(c.now, task, why)
+	} else {
+		decideWithCause(c.now, task, why)
+	}
+	return task
+}
+
+// admit gives task, the new record for which makeRoom made room, its profile
+// and decision. It returns the next revisions of the tasks that yield.
+func (c *cellPlan) admit(task *ledgerpb.Task) []*ledgerpb.Task {
+	displaced := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+	c.budget.RemoveProfile(c.incoming)
+	why := findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)
+	c.planner.assignProfile(c.now, task, c.cell, c.incoming)
+	decideWithCause(c.now, task, why)
+	return displaced
+}

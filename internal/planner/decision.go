@@ -1,0 +1,162 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// cause is a reason code with its quantities, which are in the unit of resource.
+type cause struct {
+	reason               umbrav1.ReasonCode
+	resource             umbrav1.Resource
+	requested, available int64
+}
+
+// getCause returns the cause of the task's present decision.
+func getCause(task *ledgerpb.Task) cause {
+	decision := task.Decision
+	return cause{decision.GetReason(), decision.GetResource(), decision.GetRequested(), decision.GetAvailable()}
+}
+
+// withReason returns the same quantities under another code.
+func (c cause) withReason(reason umbrav1.ReasonCode) cause {
+	c.reason = reason
+	return c
+}
+
+// findShortfall returns the first resource that budget lacks to run the task at
+// full power from start, or the power that is free if it lacks none.
+func findShortfall(budget *timeline.Timeline, start int64, task *ledgerpb.Task) cause {
+	spec := task.Spec
+	end := start + timeline.DivideUp(computeRemainingWork(start, task), spec.Power) + getPaddingTime(spec)
+	freePower := int64(Never)
+	for index, step := range budget.Steps(start) {
+		free := step.Free()
+		switch {
+		case index > 0 && step.Start >= end:
+			return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, spec.Power, freePower}
+		case free.Power < spec.Power:
+			return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
+		case free.Heat < spec.Heat:
+			return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, umbrav1.Resource_RESOURCE_HEAT, spec.Heat, max(0, free.Heat)}
+		}
+		freePower = min(freePower, free.Power)
+	}
+	return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, spec.Power, freePower}
+}
+
+// findObstacle returns what keeps the task from running on cell as it requested.
+func (p *Planner) findObstacle(now int64, task *ledgerpb.Task, cell *cellEntry, isAsRequested bool) cause {
+	spec, budget := task.Spec, p.getBudget(now, task, cell)
+	start := max(now, spec.EarliestStart)
+	shortfall := findShortfall(budget, start, task)
+	if isAsRequested || shortfall.reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		return shortfall
+	}
+	// The load is free, but not with the headroom or the staging time on top.
+	headroom := p.newCellDemand(now, task, cell).Headroom
+	free := budget.MinimumFree(start, spec.Deadline).Minus(headroom)
+	if free.Heat < spec.Heat {
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, umbrav1.Resource_RESOURCE_HEAT, spec.Heat, max(0, free.Heat)}
+	}
+	if stagingTime := p.custodian.estimateStagingTime(task, cell.Cell); free.Power >= spec.Power && stagingTime > 0 {
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_TIME, stagingTime, max(0, computeLatestStart(task)-start)}
+	}
+	return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
+}
+
+// isAsRequested reports whether profile runs the task at full power from its earliest start.
+func isAsRequested(now int64, task *ledgerpb.Task, profile []timeline.Grant) bool {
+	return len(profile) == 1 && profile[0].Load.Power == task.Spec.Power &&
+		profile[0].Start <= max(now+startLead, task.Spec.EarliestStart)
+}
+
+// decide gives task, a new record, its next decision, derived from its status and reservation.
+func (p *Planner) decide(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {
+	decideWithCause(now, task, cause{reason: reason})
+}
+
+// decideWithCause is decide with quantities. A task without a reservation is
+// waitlisted, and its window is the latest one that meets the deadline.
+func decideWithCause(now int64, task *ledgerpb.Task, why cause) {
+	decision := addDecision(now, task, umbrav1.Outcome_OUTCOME_DEFERRED, why)
+	decision.Cell = task.Cell
+	if getReservationEnd(task) <= now {
+		decision.WindowStart, decision.WindowEnd = max(now, computeLatestStart(task)), task.Spec.Deadline
+		return
+	}
+	start := task.Reservation[0].Start
+	decision.WindowStart, decision.WindowEnd, decision.WindowReserved = start, getReservationEnd(task), true
+	decision.Changes = listChanges(now, task)
+	if !ledger.IsStarted(task) && start > task.Spec.EarliestStart {
+		return
+	}
+	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED
+	if len(decision.Changes) == 0 {
+		return
+	}
+	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES
+	if change := decision.Changes[0]; why.reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
+		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
+		dirtyBytes := computeDirtyBytes(task.Spec)
+		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
+		decision.Requested, decision.Available = dirtyBytes*1000/change.Requested, dirtyBytes*1000/change.Granted
+	}
+}
+
+// addDecision gives task, a new record, its next decision, and returns that for the caller to complete.
+func addDecision(now int64, task *ledgerpb.Task, outcome umbrav1.Outcome, why cause) *ledgerpb.Decision {
+	task.Decision = &ledgerpb.Decision{
+		Version: task.Decision.GetVersion() + 1, Outcome: outcome, DecidedAt: now,
+		Reason: why.reason, Resource: why.resource, Requested: why.requested, Available: why.available,
+	}
+	return task.Decision
+}
+
+// listChanges returns how the task's reservation, from now on, and its checkpoint interval differ from its request.
+func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
+	spec := task.Spec
+	lowestPower, suspendedTime, previousEnd := spec.Power, int64(0), task.Reservation[0].Start
+	if ledger.IsStarted(task) && previousEnd > now+startLead {
+		previousEnd = now
+	}
+	for _, segment := range task.Reservation {
+		if segment.End > now {
+			lowestPower = min(lowestPower, segment.Power)
+			suspendedTime += max(0, segment.Start-max(now, previousEnd))
+		}
+		previousEnd = segment.End
+	}
+	var changes []*ledgerpb.DecisionChange
+	if lowestPower < spec.Power {
+		changes = append(changes, &ledgerpb.DecisionChange{
+			Kind: umbrav1.ChangeKind_CHANGE_KIND_REDUCED_POWER, Requested: spec.Power, Granted: lowestPower,
+		})
+	}
+	if suspendedTime > 0 {
+		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: suspendedTime})
+	}
+	if spec.CheckpointInterval > 0 && task.CheckpointInterval > spec.CheckpointInterval {
+		changes = append(changes, &ledgerpb.DecisionChange{
+			Kind: umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL, Requested: spec.CheckpointInterval, Granted: task.CheckpointInterval,
+		})
+	}
+	return changes
+}
+
+// finishTask gives task, a new record, a final status and releases what it holds.
+func finishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
+	task.WorkDone, task.WorkTime = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task))), now
+	task.Status, task.FinishedAt, task.Reservation, task.Move = status, now, nil, nil
+	if task.StartedAt == 0 {
+		task.Cell = ""
+	}
+}
+
+// rejectTask finishes task, a new record, and returns its rejection for the caller to add suggestions.
+func rejectTask(now int64, task *ledgerpb.Task, why cause) *ledgerpb.Decision {
+	finishTask(now, task, ledgerpb.Status_STATUS_REJECTED)
+	return addDecision(now, task, umbrav1.Outcome_OUTCOME_REJECTED, why)
+}

@@ -1,0 +1,176 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Margins, in milliseconds.
+const (
+	// profilePadding lengthens a profile, because an agent starts a job a little
+	// after the decision. The exit report releases what is left of it.
+	profilePadding = 200
+	// finishMargin is the least time between the end of a first profile and the deadline.
+	finishMargin = 200
+	// RejectionMargin is the least time between the end of a deferral and the
+	// deadline. It exceeds a failover, so a new leader still decides in time.
+	RejectionMargin = 2_000
+	// startLead is how long before its reservation a deferred start is committed.
+	startLead = 100
+	// minRun is the shortest run that is planned before a suspension.
+	minRun = 500
+)
+
+// restoreBytesPerMillisecond is the rate at which an agent is expected to create or restore state.
+const restoreBytesPerMillisecond = 100_000
+
+// transferHeadroomDivisor selects the part of the full-rate transfer heat that
+// stays free on a cell with replicas. A platform's cells together can then
+// receive at the full rate of their backplane.
+const transferHeadroomDivisor = 16
+
+func getLoad(spec *ledgerpb.Spec) timeline.Load {
+	return timeline.Load{Power: spec.Power, Heat: spec.Heat}
+}
+
+// getMinLoad returns the load of the job at its lowest power.
+func getMinLoad(spec *ledgerpb.Spec) timeline.Load {
+	demand := timeline.Demand{Load: getLoad(spec)}
+	return demand.ScaleLoad(spec.MinPower)
+}
+
+func computeRemainingWork(now int64, task *ledgerpb.Task) int64 {
+	return max(0, ledger.ComputeTotalWork(task)-ledger.EstimateWorkDone(task, now))
+}
+
+// computeUncoveredWork returns the work that remains for a started task after its reservation.
+func computeUncoveredWork(task *ledgerpb.Task) int64 { return computeRemainingWork(Never, task) }
+
+// isSlowed reports whether more free load on its cell could make a started task finish earlier.
+func isSlowed(task *ledgerpb.Task) bool {
+	segments := task.Reservation
+	return len(segments) != 1 || segments[0].Power < task.Spec.Power ||
+		segments[0].Start > task.WorkTime || computeUncoveredWork(task) > 0
+}
+
+// getPaddingTime returns the time that a new instance needs before it works, without transfers.
+func getPaddingTime(spec *ledgerpb.Spec) int64 {
+	return profilePadding + spec.StateBytes/restoreBytesPerMillisecond
+}
+
+// computeLatestStart returns the last time at which a task without a covering
+// reservation can be given one.
+func computeLatestStart(task *ledgerpb.Task) int64 {
+	spec := task.Spec
+	latest := spec.Deadline - timeline.DivideUp(computeUncoveredWork(task), spec.Power)
+	if !ledger.IsStarted(task) {
+		latest -= getPaddingTime(spec) + finishMargin
+	}
+	return latest
+}
+
+// newDemand returns the demand of remainingWork of the task, for a new instance.
+func newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
+	spec := task.Spec
+	return timeline.Demand{
+		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*getPaddingTime(spec),
+		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: spec.Deadline - finishMargin,
+		MinRun: minRun, IsContinuous: spec.ForbidSuspension,
+	}
+}
+
+// newContinuationDemand returns the demand of a started task on its own cell.
+// Near the deadline, its padding gives way.
+func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
+	spec := task.Spec
+	work := computeRemainingWork(now, task) + ledger.SumWork(task.Reservation, now, task.WorkTime)
+	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
+	demand := timeline.Demand{
+		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), profilePadding)),
+		Start: now, LatestStart: Never, End: spec.Deadline, MinRun: minRun, IsContinuous: spec.ForbidSuspension,
+	}
+	if spec.ForbidSuspension {
+		demand.LatestStart = now
+	}
+	return demand
+}
+
+// newCellDemand returns the demand of the task's remaining work on cell.
+func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
+	if ledger.IsStarted(task) && task.Cell == cell.Record.Name {
+		demand := newContinuationDemand(now, task)
+		demand.Headroom = cell.cut.getHeadroom(now)
+		return demand
+	}
+	return p.adaptDemand(now, task, newDemand(now, task, computeRemainingWork(now, task)), cell)
+}
+
+// adaptDemand adds to the demand of a new instance what it needs on cell in particular.
+func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.Demand, cell *cellEntry) timeline.Demand {
+	if ledger.NeedsObject(task.Spec) {
+		stagingTime := p.custodian.estimateStagingTime(task, cell.Cell)
+		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
+	}
+	demand.Headroom = cell.cut.getHeadroom(now)
+	if telemetry := cell.Record.Telemetry; cell.ObjectCount() > 0 && 2*task.Spec.Heat < telemetry.GetHeatLimit() {
+		demand.Headroom.Heat += telemetry.GetTransferHeat() / transferHeadroomDivisor
+	}
+	return demand
+}
+
+// checkHost returns why cell cannot have an instance of the task, apart from power and heat.
+func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (cause, bool) {
+	spec, agent := task.Spec, cell.Record.Agent
+	isResident := task.Cell == cell.Record.Name
+	freeMemory := agent.GetMemoryBytes() - cell.ReservedMemory - cell.bookedMemory
+	switch {
+	case !ledger.IsSchedulable(cell.Record) || spec.Exec != nil && agent.GetExecUnavailable() != "":
+		return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, true
+	case !isResident && cell.TaskCount() >= ledger.MaxTasksPerCell:
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}, true
+	case !isResident && spec.MemoryBytes > 0 && agent.GetMemoryBytes() > 0 && spec.MemoryBytes > freeMemory:
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, max(0, freeMemory)}, true
+	case !p.custodian.canStore(task, cell.Cell):
+		return cause{
+			umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE, umbrav1.Resource_RESOURCE_STORAGE,
+			computeReservedBytes(spec), max(0, agent.GetStorageBytes()-cell.ReservedStorage),
+		}, true
+	}
+	return cause{}, false
+}
+
+// appendGrants appends the parts of segments from now on to profile.
+func appendGrants(profile []timeline.Grant, segments []*ledgerpb.Segment, now int64) []timeline.Grant {
+	for _, segment := range segments {
+		if segment.End > now {
+			profile = append(profile, timeline.Grant{
+				Start: max(now, segment.Start), End: segment.End, Load: timeline.Load{Power: segment.Power, Heat: segment.Heat},
+			})
+		}
+	}
+	return profile
+}
+
+// toSegments converts a profile to its stored form.
+func toSegments(profile []timeline.Grant) []*ledgerpb.Segment {
+	if len(profile) == 0 {
+		return nil
+	}
+	segments := make([]*ledgerpb.Segment, len(profile))
+	for index, grant := range profile {
+		segments[index] = &ledgerpb.Segment{Start: grant.Start, End: grant.End, Power: grant.Load.Power, Heat: grant.Load.Heat}
+	}
+	return segments
+}
+
+func getEnd(profile []timeline.Grant) int64 { return profile[len(profile)-1].End }
+
+// getReservationEnd returns the end of the task's reservation, or 0 if it has none.
+func getReservationEnd(task *ledgerpb.Task) int64 {
+	if len(task.Reservation) == 0 {
+		return 0
+	}
+	return task.Reservation[len(task.Reservation)-1].End
+}

@@ -1,0 +1,242 @@
+package planner
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
+const freeWindow = 1_000
+
+// fleet indexes the cells by free load and by the time of their next visit.
+//
+// Observing a change only marks its cells, which is all that a follower ever
+// does. The leader re-ranks the marked cells before it searches, and visits
+// them in Tick to hand their free load to waiting tasks.
+type fleet struct {
+	cells     map[string]*cellEntry
+	all       *pool
+	platforms map[string]*pool
+	// unranked and changed list the cells with isUnranked and isChanged.
+	unranked, changed []*cellEntry
+	visits            cellHeap
+	// power sums the customers' present power limits on the schedulable cells.
+	power int64
+}
+
+// pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
+type pool struct {
+	members []*cellEntry
+	// byFreeLoad holds the schedulable members, the emptiest first.
+	byFreeLoad    cellHeap
+	rating        rating
+	isRatingStale bool
+	queues        waitQueues
+}
+
+// rating is the most that any one cell of a pool can ever provide of each resource.
+type rating struct {
+	load            timeline.Load
+	memory, storage int64
+}
+
+// cellEntry is a cell with what the planner derives for it.
+type cellEntry struct {
+	*ledger.Cell
+	platform              *pool
+	heapIndexes           [heapKindCount]int32
+	isUnranked, isChanged bool
+	isRemoved             bool
+	// slowedCount counts the started tasks with less than full power or too short a profile.
+	slowedCount int32
+	// countedPower is the cell's term of fleet.power.
+	countedPower  int64
+	criticalPower int64
+	// bookedMemory sums the memory of the tasks that have a reservation and no instance yet.
+	bookedMemory int64
+	connectedAt  int64
+	// sweptAt is when the cell's tasks were last checked for a missing exit.
+	sweptAt int64
+	cut     cutHistory
+}
+
+func newFleet() fleet {
+	return fleet{
+		cells:     map[string]*cellEntry{},
+		all:       &pool{byFreeLoad: cellHeap{kind: fleetHeap}},
+		platforms: map[string]*pool{},
+		visits:    cellHeap{kind: visitHeap},
+	}
+}
+
+func (f *fleet) getOrAddPlatform(name string) *pool {
+	platform := f.platforms[name]
+	if platform == nil {
+		platform = &pool{byFreeLoad: cellHeap{kind: platformHeap}}
+		f.platforms[name] = platform
+	}
+	return platform
+}
+
+// putCell observes the replacement of old, which may be nil, by the cell's present record.
+func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
+	record := cell.Record
+	entry := f.cells[record.Name]
+	if entry == nil {
+		entry = &cellEntry{Cell: cell, platform: f.getOrAddPlatform(record.Platform), heapIndexes: [heapKindCount]int32{-1, -1, -1}}
+		f.cells[record.Name] = entry
+		f.all.members = append(f.all.members, entry)
+		entry.platform.members = append(entry.platform.members, entry)
+	}
+	if record.Liveness != old.GetLiveness() {
+		entry.connectedAt = now
+	}
+	if computeRating(record) != computeRating(old) {
+		f.all.isRatingStale, entry.platform.isRatingStale = true, true
+	}
+	entry.cut.observe(now, old, record)
+	f.markChanged(entry)
+}
+
+func (f *fleet) removeCell(name string) {
+	entry := f.cells[name]
+	delete(f.cells, name)
+	entry.isRemoved = true
+	f.power -= entry.countedPower
+	f.visits.remove(entry)
+	for _, pool := range []*pool{f.all, entry.platform} {
+		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
+		pool.byFreeLoad.remove(entry)
+		pool.isRatingStale = true
+	}
+}
+
+// replaceTask observes the replacement of old by task. Either may be nil.
+func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
+	f.countTask(old, -1)
+	f.countTask(task, 1)
+}
+
+func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
+	if task.GetCell() == "" {
+		return
+	}
+	cell := f.cells[task.Cell]
+	f.markChanged(cell)
+	if target := task.Move.GetTarget(); target != "" {
+		f.markChanged(f.cells[target])
+	}
+	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		cell.criticalPower += sign * task.Spec.Power
+	}
+	if !ledger.IsStarted(task) {
+		cell.bookedMemory += sign * task.Spec.MemoryBytes
+	} else if isSlowed(task) {
+		cell.slowedCount += int32(sign)
+	}
+}
+
+func (f *fleet) markChanged(cell *cellEntry) {
+	if !cell.isUnranked {
+		cell.isUnranked = true
+		f.unranked = append(f.unranked, cell)
+	}
+	if !cell.isChanged {
+		cell.isChanged = true
+		f.changed = append(f.changed, cell)
+	}
+}
+
+// rankCells brings the pools' heaps up to date with the changes observed so far.
+func (f *fleet) rankCells(now int64) {
+	for _, cell := range f.unranked {
+		cell.isUnranked = false
+		if !cell.isRemoved {
+			f.rankCell(now, cell)
+		}
+	}
+	f.unranked = f.unranked[:0]
+}
+
+func (f *fleet) rankCell(now int64, cell *cellEntry) {
+	f.power -= cell.countedPower
+	cell.countedPower = 0
+	if !ledger.IsSchedulable(cell.Record) {
+		f.all.byFreeLoad.remove(cell)
+		cell.platform.byFreeLoad.remove(cell)
+		return
+	}
+	cell.countedPower = cell.Timeline.At(now).Limit.Power
+	f.power += cell.countedPower
+	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
+	key := -min(free.Power, free.Heat)
+	f.all.byFreeLoad.put(cell, key)
+	cell.platform.byFreeLoad.put(cell, key)
+}
+
+func (f *fleet) getNextVisitTime() int64 {
+	switch {
+	case len(f.changed) > 0:
+		return 0
+	case len(f.visits.items) > 0:
+		return f.visits.items[0].key
+	}
+	return Never
+}
+
+// listPools appends the pools that spec allows to pools.
+func (f *fleet) listPools(spec *ledgerpb.Spec, pools []*pool) []*pool {
+	if len(spec.Platforms) == 0 {
+		return append(pools, f.all)
+	}
+	for _, name := range spec.Platforms {
+		if platform := f.platforms[name]; platform != nil && !slices.Contains(pools, platform) {
+			pools = append(pools, platform)
+		}
+	}
+	return pools
+}
+
+func (p *pool) getRating() rating {
+	if p.isRatingStale {
+		p.rating, p.isRatingStale = rating{}, false
+		for _, cell := range p.members {
+			p.rating = p.rating.include(computeRating(cell.Record))
+		}
+	}
+	return p.rating
+}
+
+func (r rating) include(other rating) rating {
+	return rating{
+		load:   timeline.Load{Power: max(r.load.Power, other.load.Power), Heat: max(r.load.Heat, other.load.Heat)},
+		memory: max(r.memory, other.memory), storage: max(r.storage, other.storage),
+	}
+}
+
+// computeRating returns the rating of one cell, which may be nil. What the cell
+// has not yet published or registered is unbounded, so that it rejects no task.
+func computeRating(cell *ledgerpb.Cell) rating {
+	if cell == nil {
+		return rating{}
+	}
+	result := rating{load: timeline.Load{Power: Never, Heat: Never}, memory: Never, storage: Never}
+	if agent := cell.Agent; agent != nil {
+		result.storage = agent.StorageBytes
+		if agent.MemoryBytes > 0 {
+			result.memory = agent.MemoryBytes
+		}
+	}
+	if telemetry := cell.Telemetry; telemetry.GetRatedPower() > 0 && telemetry.GetRatedHeat() > 0 {
+		power, heat := telemetry.RatedPower, telemetry.RatedHeat
+		for _, step := range cell.Limits {
+			power, heat = max(power, step.Power), max(heat, step.Heat)
+		}
+		result.load = timeline.Load{Power: max(0, power-telemetry.SafetyPower), Heat: max(0, heat-telemetry.SafetyHeat)}
+	}
+	return result
+}

@@ -1,0 +1,198 @@
+package planner
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Times, in milliseconds.
+const (
+	// restoreDelay is how long after an unforecast cut an unforecast rise takes effect at the earliest.
+	restoreDelay = 3_000
+	// stalenessGrace gives a publisher time to reach a new leader or a reconnected cell.
+	stalenessGrace = 5_000
+	// maxObservationAge is how long before its commit a publication is assumed to have been measured.
+	maxObservationAge = 1_000
+)
+
+// fallbackPercent of the rated limits, which is what an eclipse leaves, binds a cell with stale telemetry.
+const fallbackPercent = 65
+
+// cutHistory remembers when a cell's limits last fell below their forecast.
+type cutHistory struct {
+	lastCutAt int64
+}
+
+// observe notes whether the publication that replaced old, which may be nil, by cell was a cut.
+func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
+	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
+		return
+	}
+	if !findLimit(old.Limits, now).FitsIn(findLimit(cell.Limits, now)) {
+		h.lastCutAt = now
+	}
+}
+
+// getHeadroom returns the load that new profiles leave free because the limits are still falling.
+func (h *cutHistory) getHeadroom(now int64) timeline.Load { return timeline.Load{} }
+
+func (h *cutHistory) getHeadroomExpiry() int64 { return 0 }
+
+// findLimitIndex returns the index of the step that holds at time. limits is not empty.
+func findLimitIndex(limits []*ledgerpb.LimitStep, time int64) int {
+	index := 0
+	for index+1 < len(limits) && limits[index+1].Start <= time {
+		index++
+	}
+	return index
+}
+
+// findLimit returns the limit at time, which is zero without limits.
+func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
+	if len(limits) == 0 {
+		return timeline.Load{}
+	}
+	step := limits[findLimitIndex(limits, time)]
+	return timeline.Load{Power: step.Power, Heat: step.Heat}
+}
+
+// publishTelemetry commits each publication, together with the shedding that it
+// forces, in a transaction of its own. It drops those that are not the cell's newest.
+func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
+	result := &ledgerpb.Result{}
+	for _, publication := range command.Publications {
+		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
+		cell := p.fleet.cells[publication.Cell]
+		if cell != nil {
+			record = copyCell(cell.Record)
+		}
+		if record.Platform != publication.Platform {
+			result = refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q belongs to platform %q, not %q",
+				record.Name, record.Platform, publication.Platform)
+			continue
+		}
+		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
+			continue
+		}
+		previous := record.Limits
+		record.Telemetry = advanceObservation(now, publication, previous)
+		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
+		if cell != nil && now < cell.cut.lastCutAt+restoreDelay {
+			record.Limits = delayRise(record.Limits, previous, cell.cut.lastCutAt+restoreDelay)
+		}
+		if err := p.commitLimits(now, cell, record); err != nil {
+			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+		}
+	}
+	return result
+}
+
+// advanceObservation returns the publication's telemetry as of now. If a step
+// that the ledger already expected has begun while the publication was in
+// transit, the observation precedes that step and is no evidence against it.
+func advanceObservation(now int64, publication *ledgerpb.Publication, previous []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
+	telemetry := publication.Telemetry
+	if len(publication.Forecast) == 0 || len(previous) == 0 {
+		return telemetry
+	}
+	step, expectedIndex := publication.Forecast[findLimitIndex(publication.Forecast, now)], findLimitIndex(previous, now)
+	expected := previous[expectedIndex]
+	if expectedIndex == 0 || step.Start != expected.Start || step.Start < now-maxObservationAge {
+		return telemetry
+	}
+	telemetry = proto.CloneOf(telemetry)
+	telemetry.PowerLimit = max(telemetry.PowerLimit, min(step.Power, expected.Power))
+	telemetry.HeatLimit = max(telemetry.HeatLimit, min(step.Heat, expected.Heat))
+	return telemetry
+}
+
+// convertForecast returns the limits from now on: the observed ones, or a lower
+// step of the forecast that has begun, and then the forecast.
+func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledgerpb.LimitStep) []*ledgerpb.LimitStep {
+	present := &ledgerpb.LimitStep{Start: now, Power: telemetry.PowerLimit, Heat: telemetry.HeatLimit}
+	if len(forecast) > 0 && forecast[0].Start <= now {
+		index := findLimitIndex(forecast, now)
+		present.Power, present.Heat = min(present.Power, forecast[index].Power), min(present.Heat, forecast[index].Heat)
+		forecast = forecast[index+1:]
+	}
+	return append([]*ledgerpb.LimitStep{present}, forecast...)
+}
+
+// delayRise returns limits, kept at or below previous until the time end.
+func delayRise(limits, previous []*ledgerpb.LimitStep, end int64) []*ledgerpb.LimitStep {
+	starts := []int64{end}
+	for _, step := range slices.Concat(limits, previous) {
+		starts = append(starts, max(step.Start, limits[0].Start))
+	}
+	slices.Sort(starts)
+	var delayed []*ledgerpb.LimitStep
+	for _, start := range slices.Compact(starts) {
+		if start > end {
+			break
+		}
+		limit := findLimit(limits, start)
+		if start < end {
+			ceiling := findLimit(previous, start)
+			limit = timeline.Load{Power: min(limit.Power, ceiling.Power), Heat: min(limit.Heat, ceiling.Heat)}
+		}
+		delayed = appendLimit(delayed, start, limit)
+	}
+	return append(delayed, limits[findLimitIndex(limits, end)+1:]...)
+}
+
+// appendLimit appends a step to limits unless it repeats the last one.
+func appendLimit(limits []*ledgerpb.LimitStep, start int64, limit timeline.Load) []*ledgerpb.LimitStep {
+	if len(limits) > 0 && findLimit(limits[len(limits)-1:], start) == limit {
+		return limits
+	}
+	return append(limits, &ledgerpb.LimitStep{Start: start, Power: limit.Power, Heat: limit.Heat})
+}
+
+// commitLimits commits record, the next record of cell, with the shedding that
+// its limits force. cell is nil for a new cell.
+func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
+	transaction := p.newTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	if cell != nil && cell.TaskCount() > 0 {
+		limits, budget := ledger.ComputeCustomerLimits(record), &p.scratch.budget
+		budget.CopyFrom(&cell.Timeline, now)
+		budget.SetLimits(limits)
+		if _, found := budget.FindOvercommit(now); found {
+			plan := p.newCellPlan(now, cell)
+			plan.shedTo(limits)
+			transaction.Tasks = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
+		}
+	}
+	return p.commit(transaction)
+}
+
+// findStalenessTime returns when the cell falls back to conservative limits, or
+// Never. A cell that is not connected gets no new work and would not hear of
+// any shedding, so it keeps its limits until it returns.
+func (p *Planner) findStalenessTime(cell *cellEntry) int64 {
+	record := cell.Record
+	if record.TelemetryStale || record.Telemetry.GetValidUntil() == 0 || record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+		return Never
+	}
+	return max(record.Telemetry.ValidUntil, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
+}
+
+// fallBackToSafeLimits caps the limits of a cell with stale telemetry at their
+// present value and at fallbackPercent of the rated ones. Forecast cuts remain.
+func (p *Planner) fallBackToSafeLimits(now int64, cell *cellEntry) {
+	record := copyCell(cell.Record)
+	telemetry, ceiling := record.Telemetry, findLimit(record.Limits, now)
+	ceiling.Power = min(ceiling.Power, max(telemetry.RatedPower, telemetry.PowerLimit)/100*fallbackPercent)
+	ceiling.Heat = min(ceiling.Heat, max(telemetry.RatedHeat, telemetry.HeatLimit)/100*fallbackPercent)
+	record.Limits, record.TelemetryStale = nil, true
+	for _, step := range cell.Record.Limits {
+		record.Limits = appendLimit(record.Limits, step.Start, timeline.Load{Power: min(step.Power, ceiling.Power), Heat: min(step.Heat, ceiling.Heat)})
+	}
+	_ = p.commitLimits(now, cell, record)
+}

@@ -1,0 +1,117 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Times, in milliseconds.
+const (
+	// minExtension is the least run time that an overrunning job gains at once. A
+	// job that has run longer gains half of its run time.
+	minExtension = 5_000
+	// exitTimeout is how long after the deadline a connected cell may still report
+	// an exit. It allows for replicating a large result.
+	exitTimeout = 10 * 60_000
+)
+
+// recordProgress corrects the estimate of a started task's work, and extends
+// its reservation if that no longer covers it.
+func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.ProgressReport) *ledgerpb.Result {
+	old, refusal := p.custodian.findInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	task := copyTask(old)
+	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
+	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
+		if task.WorkTime < getReservationEnd(task) {
+			return &ledgerpb.Result{}
+		}
+		task.Failure = fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
+		finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+		return p.commitResult(p.newTransaction(now, task), &ledgerpb.Result{})
+	}
+	if computeUncoveredWork(task) == computeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
+		return &ledgerpb.Result{}
+	}
+	var displaced []*ledgerpb.Task
+	if computeUncoveredWork(task) > 0 && task.Move == nil {
+		displaced, _ = p.continueTask(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+	}
+	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{})
+}
+
+// extendWork grants task, a new record that has done all its work without
+// exiting, more. It reports whether max_duration and the deadline allow any.
+func extendWork(now int64, task *ledgerpb.Task) bool {
+	spec := task.Spec
+	runTime := task.WorkDone / spec.Power
+	extension := min(max(minExtension, runTime/2), spec.MaxDuration-runTime, spec.Deadline-now-profilePadding)
+	if extension <= 0 {
+		return false
+	}
+	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
+	return true
+}
+
+// recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
+func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitReport) *ledgerpb.Result {
+	old, refusal := p.custodian.findInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	task := copyTask(old)
+	task.Epoch = report.Instance.Epoch
+	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
+	transaction := p.newTransaction(now, task)
+	status := ledgerpb.Status_STATUS_SUCCEEDED
+	if !report.Interrupted {
+		task.ExitCode, task.Failure = new(report.ExitCode), report.Failure
+		if report.ExitCode != 0 || report.Failure != "" {
+			status = ledgerpb.Status_STATUS_FAILED
+			task.FailedAttempts++
+			task.Failure = cmp.Or(report.Failure, fmt.Sprintf("job exited with exit_code=%d", report.ExitCode))
+		}
+	}
+	if report.Interrupted || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
+		p.custodian.releaseCell(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+		return p.commitResult(transaction, &ledgerpb.Result{})
+	}
+	if refusal := p.custodian.acceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
+		return refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
+	}
+	finishTask(now, task, status)
+	if report.ExitedAt > 0 {
+		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
+	}
+	return p.commitResult(transaction, &ledgerpb.Result{})
+}
+
+// canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.
+func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
+	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}
+	return task.FailedAttempts < task.Spec.MaxAttempts && now < computeExpiry(restarted)
+}
+
+// failSilentTasks fails the started tasks of a connected cell that have reported
+// neither an exit nor progress long after their deadline.
+func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
+		return
+	}
+	for _, old := range slices.Collect(cell.Tasks()) {
+		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && now >= old.Spec.Deadline+exitTimeout {
+			task := copyTask(old)
+			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
+			finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+			_ = p.commit(p.newTransaction(now, task))
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// DefaultLiveTasks bounds the unfinished tasks of a tenant in one shard.
+const DefaultLiveTasks = 1_000_000
+
+// A tenant's share of the fleet's power is its weight over the weights of all
+// tenants with live tasks. Among thousands of tenants that would be less than
+// one job, so each unit of weight is worth at least a minimum share.
+const (
+	minSharePercent         = 25
+	minCriticalSharePercent = 5
+	// maxCriticalPercent of the fleet's power can have the critical class, so a 35% cut spares it.
+	maxCriticalPercent = 60
+)
+
+// class is the precedence that a task has now: its priority, unless a share is exceeded.
+type class int
+
+const (
+	classOverShare class = iota
+	classBatch
+	classStandard
+	classCritical
+)
+
+// tenant is the usage of a tenant with live tasks. Power is the requested
+// power of the tasks that hold a reservation, present or future.
+type tenant struct {
+	name                 string
+	weight               int64
+	liveTasks            int64
+	power, criticalPower int64
+	// reservedWork is in millijoules, so that the sum cannot overflow.
+	reservedWork int64
+	// demoted holds the waiters that were set aside because of a share or a quota.
+	demoted      *btree.BTreeG[queueItem]
+	isUnderShare bool
+}
+
+type tenantIndex struct {
+	byName        map[string]*tenant
+	totalWeight   int64
+	criticalPower int64
+	// underShare lists the tenants with demoted waiters whose usage has fallen.
+	underShare []*tenant
+}
+
+func newTenantIndex() tenantIndex { return tenantIndex{byName: map[string]*tenant{}} }
+
+// quota is a tenant's quota with the defaults filled in. Zero is unlimited, or for criticalPower the share.
+type quota struct {
+	runningPower, reservedWork, criticalPower, weight, liveTasks int64
+}
+
+func (p *Planner) getQuota(name string) quota {
+	own, shared := p.state.Quota(name), p.state.Policy().DefaultQuota
+	return quota{
+		runningPower:  cmp.Or(own.GetRunningPower(), shared.GetRunningPower()),
+		reservedWork:  cmp.Or(own.GetReservedWork(), shared.GetReservedWork()),
+		criticalPower: cmp.Or(own.GetCriticalPower(), shared.GetCriticalPower()),
+		weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
+		liveTasks:     cmp.Or(own.GetLiveTasks(), shared.GetLiveTasks(), DefaultLiveTasks),
+	}
+}
+
+// getTenant returns the named tenant, which is not in the index if it has no live task.
+func (p *Planner) getTenant(name string) *tenant {
+	if owner := p.tenants.byName[name]; owner != nil {
+		return owner
+	}
+	return &tenant{name: name, weight: p.getQuota(name).weight}
+}
+
+// replaceTenantUsage observes the replacement of old by task, one of which may be nil.
+func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
+	index, owner := &p.tenants, p.getTenant(cmp.Or(task, old).Tenant)
+	if owner.liveTasks == 0 {
+		index.byName[owner.name] = owner
+		index.totalWeight += owner.weight
+	}
+	power, work := owner.power, owner.reservedWork
+	index.countTask(owner, old, -1)
+	index.countTask(owner, task, 1)
+	if owner.liveTasks == 0 {
+		delete(index.byName, owner.name)
+		index.totalWeight -= owner.weight
+	} else if owner.power < power || owner.reservedWork < work {
+		index.markUnderShare(owner)
+	}
+	return owner
+}
+
+func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) {
+	if task == nil {
+		return
+	}
+	owner.liveTasks += sign
+	if len(task.Reservation) == 0 {
+		return
+	}
+	owner.power += sign * task.Spec.Power
+	owner.reservedWork += sign * computeQuotaWork(task)
+	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		owner.criticalPower += sign * task.Spec.Power
+		t.criticalPower += sign * task.Spec.Power
+	}
+}
+
+// computeQuotaWork returns what the task adds to tenant.reservedWork while it holds a reservation.
+func computeQuotaWork(task *ledgerpb.Task) int64 {
+	return max(0, ledger.ComputeTotalWork(task)-task.WorkDone) / 1000
+}
+
+func (t *tenantIndex) markUnderShare(owner *tenant) {
+	if owner.demoted != nil && !owner.isUnderShare {
+		owner.isUnderShare = true
+		t.underShare = append(t.underShare, owner)
+	}
+}
+
+// observeQuotas applies changed quotas or a changed policy to the tenants that they concern.
+func (p *Planner) observeQuotas(change *ledger.Change) {
+	var names []string
+	for _, replacement := range change.Quotas {
+		names = append(names, cmp.Or(replacement.New, replacement.Old).Tenant)
+	}
+	if change.Policy.New != nil {
+		names = slices.Sorted(maps.Keys(p.tenants.byName))
+		for _, cell := range p.fleet.all.members {
+			p.fleet.markChanged(cell)
+		}
+	}
+	for _, name := range names {
+		if owner := p.tenants.byName[name]; owner != nil {
+			weight := p.getQuota(name).weight
+			p.tenants.totalWeight += weight - owner.weight
+			owner.weight = weight
+			p.tenants.markUnderShare(owner)
+		}
+	}
+}
+
+// computeShare returns the tenant's share of the fleet's power.
+func (p *Planner) computeShare(owner *tenant, minPercent int64) int64 {
+	totalWeight := p.tenants.totalWeight
+	if owner.liveTasks == 0 {
+		totalWeight += owner.weight
+	}
+	return max(timeline.MulDiv(p.fleet.power, owner.weight, totalWeight), p.fleet.power/100*min(50, minPercent*owner.weight))
+}
+
+// getOwnPower returns what the task contributes to its tenant's power.
+func getOwnPower(task *ledgerpb.Task) int64 {
+	if len(task.Reservation) == 0 {
+		return 0
+	}
+	return task.Spec.Power
+}
+
+// classify returns the class of the task. Only the tenant's other tasks count
+// against its share, so one task of any size always has its own priority.
+func (p *Planner) classify(task *ledgerpb.Task, owner *tenant) class {
+	ownPower := getOwnPower(task)
+	isWithin := func(power, limit int64) bool { return power == ownPower || power-ownPower < limit }
+	priority := task.Spec.Priority
+	if priority == umbrav1.Priority_PRIORITY_CRITICAL &&
+		isWithin(p.tenants.criticalPower, p.fleet.power/100*maxCriticalPercent) &&
+		isWithin(owner.criticalPower, cmp.Or(p.getQuota(owner.name).criticalPower, p.computeShare(owner, minCriticalSharePercent))) {
+		return classCritical
+	}
+	switch {
+	case p.tenants.totalWeight > owner.weight && !isWithin(owner.power, p.computeShare(owner, minSharePercent)):
+		return classOverShare
+	case priority == umbrav1.Priority_PRIORITY_BATCH:
+		return classBatch
+	}
+	return classStandard
+}
+
+// checkQuota returns the quota that a first reservation for the task would exceed, if any.
+func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
+	if len(task.Reservation) > 0 {
+		return cause{}, false
+	}
+	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
+	limits := p.getQuota(owner.name)
+	if available := limits.runningPower - owner.power; limits.runningPower > 0 && task.Spec.Power > available {
+		return cause{reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)}, true
+	}
+	work := computeQuotaWork(task)
+	if available := limits.reservedWork/1000 - owner.reservedWork; limits.reservedWork > 0 && work > available {
+		return cause{reason, umbrav1.Resource_RESOURCE_ENERGY, 1000 * work, 1000 * max(0, available)}, true
+	}
+	return cause{}, false
+}
