@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
@@ -51,10 +51,14 @@ func newUsageError(format string, arguments ...any) error {
 func markRunErrors(command *cobra.Command) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			if err := run(command, arguments); err != nil {
-				return exitError{err, classifyError(err)}
+			err := run(command, arguments)
+			if err == nil {
+				return nil
 			}
-			return nil
+			if cause, ok := errors.AsType[exitCoder](context.Cause(command.Context())); ok {
+				return cause
+			}
+			return exitError{err, classifyError(err)}
 		}
 	} else if command.HasParent() && !command.Runnable() {
 		command.Args = cobra.NoArgs
@@ -95,17 +99,12 @@ func classifyError(err error) int {
 	return exitFailure
 }
 
+var statusPrefixPattern = regexp.MustCompile(`rpc error: code = \w+ desc = `)
+
 // describeError returns the message of err without gRPC's framing.
 func describeError(err error) string {
-	type statusError interface {
-		error
-		GRPCStatus() *status.Status
-	}
-	if cause, ok := errors.AsType[statusError](err); ok {
-		return strings.Replace(err.Error(), cause.GRPCStatus().Err().Error(), cause.GRPCStatus().Message(), 1)
-	}
-	if errors.Is(err, context.Canceled) {
+	if classifyError(err) == exitInterrupted {
 		return "interrupted"
 	}
-	return err.Error()
+	return statusPrefixPattern.ReplaceAllString(err.Error(), "")
 }

@@ -28,6 +28,8 @@ func Serve(ctx context.Context, config Config, node *pki.Credentials, apiListene
 	}
 	server := grpc.NewServer(
 		grpc.Creds(credentials.NewTLS(node.NewPublicServerConfig(func([]string) string { return "h2" }))),
+		// The jobs of a frozen agent draw nothing, so its stream ends within the 5 s that a limit change allows.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Second, Timeout: 3 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 	simulator.RegisterServices(server)

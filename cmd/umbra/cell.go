@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/units"
+)
+
+func init() { registerCommand(newCellCommand) }
+
+func newCellCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cell", Short: "Inspect, drain and restore cells", Example: "  umbra cell list\n  umbra cell drain p0-c3 --wait"}
+	addClientFlags(command)
+	command.AddCommand(newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand())
+	return command
+}
+
+func newCellListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List cells with their reserved and available budgets", Example: "  umbra cell list --platform p0", Args: cobra.NoArgs}
+	platform := command.Flags().String("platform", "", "only the cells of the platform with this `name`")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+		headers := []any{"CELL", "STATE", "POWER", "HEAT", "JOBS", "COPIES", "MOVES", "CONDITIONS"}
+		return printList(command, cluster.ListCells(command.Context(), *platform), headers, func(cell *umbrav1.Cell) []any {
+			return []any{
+				cell.Name, formatEnum(cell.State), formatBudget(cell.ReservedPowerWatts, cell.PowerLimitWatts), formatBudget(cell.ReservedHeatWatts, cell.HeatLimitWatts),
+				cell.JobCount, cell.CopyCount, cell.MoveCount, describeConditions(cell),
+			}
+		})
+	})
+	return command
+}
+
+func formatBudget(reservedWatts, limitWatts float64) string {
+	return units.FormatNumber(reservedWatts, 0) + "/" + units.FormatNumber(limitWatts, 0) + "W"
+}
+
+func describeConditions(cell *umbrav1.Cell) string {
+	var conditions []string
+	if cell.SafetyAlarm {
+		conditions = append(conditions, "limit below safety share")
+	}
+	if cell.TelemetryStale {
+		conditions = append(conditions, "stale telemetry")
+	}
+	if cell.InEclipse {
+		conditions = append(conditions, "in eclipse")
+	}
+	return strings.Join(conditions, ", ")
+}
+
+func getCell(ctx context.Context, cluster *connection, name string) (*umbrav1.Cell, error) {
+	response, err := cluster.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: name})
+	return response.GetCell(), err
+}
+
+func newCellGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "get CELL", Short: "Show a cell's state, and its timeline of limits and reservations", Example: "  umbra cell get p0-c3",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeCellNames,
+		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			cell, err := getCell(command.Context(), cluster, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResult(command, cell, func(rows *table) { addCellDetails(rows, cell) })
+		}),
+	}
+}
+
+func addCellDetails(rows *table, cell *umbrav1.Cell) {
+	describeBudget := func(reserved, limit, safety float64) string {
+		return fmt.Sprintf("%s reserved of %s, with %s for safety loads", units.FormatWatts(reserved), units.FormatWatts(limit), units.FormatWatts(safety))
+	}
+	rows.addField("Cell", fmt.Sprintf("%s (platform %s, shard %d)", cell.Name, cell.Platform, cell.Shard))
+	rows.addField("State", formatEnum(cell.State))
+	rows.addField("Conditions", describeConditions(cell))
+	rows.addField("Power", describeBudget(cell.ReservedPowerWatts, cell.PowerLimitWatts, cell.SafetyPowerWatts))
+	rows.addField("Heat", describeBudget(cell.ReservedHeatWatts, cell.HeatLimitWatts, cell.SafetyHeatWatts))
+	rows.addField("Storage", units.FormatBytes(cell.ReservedStorageBytes)+" reserved of "+units.FormatBytes(cell.StorageBytes))
+	rows.addField("Holds", describeContents(cell))
+	for _, blocker := range cell.DrainBlockers {
+		rows.addField("Drain blocker", blocker)
+	}
+	if len(cell.Timeline) > 0 {
+		rows.addRow()
+		rows.addRow("FROM", "POWER", "HEAT")
+	}
+	for _, step := range cell.Timeline {
+		rows.addRow(formatTime(step.Start), formatBudget(step.ReservedPowerWatts, step.PowerLimitWatts), formatBudget(step.ReservedHeatWatts, step.HeatLimitWatts))
+	}
+}
+
+func describeContents(cell *umbrav1.Cell) string {
+	return fmt.Sprintf("jobs: %d (%d moving), needed copies: %d", cell.JobCount, cell.MoveCount, cell.CopyCount)
+}
+
+func newCellDrainCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "drain CELL", Short: "Move every job and every needed copy off a cell", Example: "  umbra cell drain p0-c3 --wait --timeout 20m",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeCellNames,
+	}
+	shouldWait := command.Flags().Bool("wait", false, "show progress and blockers until the cell holds no job and no needed copy")
+	applyTimeout := addTimeoutFlag(command)
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		defer applyTimeout()()
+		if _, err := cluster.Fleet.DrainCell(command.Context(), &umbrav1.DrainCellRequest{Cell: arguments[0]}); err != nil {
+			return err
+		}
+		cell, err := getCell(command.Context(), cluster, arguments[0])
+		if err == nil && *shouldWait {
+			cell, err = waitUntilDrained(command, cluster, cell)
+		}
+		if err != nil {
+			return err
+		}
+		return printResult(command, cell, func(rows *table) {
+			if isDrained(cell) {
+				rows.addRow(cell.Name + " is drained: it holds no job and no needed copy.")
+			} else {
+				rows.addRow(cell.Name + " is draining; " + describeContents(cell) + ".")
+			}
+		})
+	})
+	return command
+}
+
+func isDrained(cell *umbrav1.Cell) bool { return cell.JobCount+cell.CopyCount+cell.MoveCount == 0 }
+
+// waitUntilDrained polls the cell, and reports each change and each new blocker on standard error.
+func waitUntilDrained(command *cobra.Command, cluster *connection, cell *umbrav1.Cell) (*umbrav1.Cell, error) {
+	const pollInterval = 500 * time.Millisecond
+	startTime, previous := time.Now(), &umbrav1.Cell{}
+	for {
+		if cell.State == umbrav1.CellState_CELL_STATE_READY {
+			return nil, fmt.Errorf("%s was restored to service during the drain", cell.Name)
+		}
+		if isDrained(cell) {
+			return cell, nil
+		}
+		printLine := func(line string) {
+			fmt.Fprintf(command.ErrOrStderr(), "%6s  %s\n", units.FormatDuration(time.Since(startTime).Round(time.Second)), escapeText(line))
+		}
+		if describeContents(cell) != describeContents(previous) || cell.State != previous.State {
+			printLine(formatEnum(cell.State) + "  " + describeContents(cell))
+		}
+		for _, blocker := range cell.DrainBlockers {
+			if !slices.Contains(previous.DrainBlockers, blocker) {
+				printLine("blocked: " + blocker)
+			}
+		}
+		select {
+		case <-command.Context().Done():
+			return nil, command.Context().Err()
+		case <-time.After(pollInterval):
+		}
+		var err error
+		previous = cell
+		if cell, err = getCell(command.Context(), cluster, cell.Name); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func newCellRestoreCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "restore CELL", Short: "Return a drained cell to service", Example: "  umbra cell restore p0-c3",
+		Args: cobra.ExactArgs(1), ValidArgsFunction: completeCellNames,
+		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			if _, err := cluster.Fleet.RestoreCell(command.Context(), &umbrav1.RestoreCellRequest{Cell: arguments[0]}); err != nil {
+				return err
+			}
+			cell, err := getCell(command.Context(), cluster, arguments[0])
+			if err != nil {
+				return err
+			}
+			return printResult(command, cell, func(rows *table) { rows.addRow(cell.Name + " is " + formatEnum(cell.State) + ".") })
+		}),
+	}
+}

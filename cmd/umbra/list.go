@@ -1,0 +1,77 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/units"
+)
+
+// tableBlockRows is the number of rows that are held back to align their columns.
+const tableBlockRows = 10_000
+
+// printList prints items as they arrive: one JSON object on each line if --json is set, and otherwise a table.
+func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], headers []any, formatRow func(Item) []any) error {
+	output := bufio.NewWriter(command.OutOrStdout())
+	rows, rowCount := newTable(output), 0
+	finish := func(err error) error { return errors.Join(err, rows.flush(), output.Flush()) }
+	for item, err := range items {
+		if err == nil && isJSONRequested(command) {
+			err = printJSON(output, item)
+		} else if err == nil {
+			if rowCount%tableBlockRows == 0 {
+				err = rows.flush()
+				rows.addRow(headers...)
+			}
+			rows.addRow(formatRow(item)...)
+		}
+		if rowCount++; err != nil {
+			return finish(err)
+		}
+	}
+	if rowCount == 0 && !isJSONRequested(command) {
+		rows.addRow(headers...)
+	}
+	return finish(nil)
+}
+
+// printCSV prints items as RFC 4180 CSV.
+func printCSV[Item any](destination io.Writer, items iter.Seq2[Item, error], headers []any, formatRow func(Item) []any) error {
+	output := bufio.NewWriter(destination)
+	output.WriteString(formatCSVRecord(headers))
+	for item, err := range items {
+		if err != nil {
+			return errors.Join(err, output.Flush())
+		}
+		output.WriteString(formatCSVRecord(formatRow(item)))
+	}
+	return output.Flush()
+}
+
+// formatCSVRecord quotes all text, which encoding/csv cannot be told to do, and
+// puts an apostrophe wherever a spreadsheet could begin a formula: at the start
+// of the text, and after a semicolon, which is the separator in many locales.
+func formatCSVRecord(values []any) string {
+	fields := make([]string, len(values))
+	for i, value := range values {
+		switch value := value.(type) {
+		case string:
+			text := formulaStartPattern.ReplaceAllString(escapeText(value), "$1'$2")
+			fields[i] = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+		case float64:
+			fields[i] = units.FormatNumber(value, 6)
+		default:
+			fields[i] = fmt.Sprint(value)
+		}
+	}
+	return strings.Join(fields, ",") + "\r\n"
+}
+
+var formulaStartPattern = regexp.MustCompile(`(^|;)([\pZ"]*[=+\-@＝＋－＠])`)

@@ -1,0 +1,222 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/units"
+)
+
+// formatTimeFrom returns a time followed by its distance from now, or "" for an unset one.
+func formatTimeFrom(timestamp *timestamppb.Timestamp, now time.Time) string {
+	if timestamp == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s (%s)", formatTime(timestamp), formatDistance(timestamp, now))
+}
+
+func formatDistance(timestamp *timestamppb.Timestamp, now time.Time) string {
+	switch distance := timestamp.AsTime().Sub(now).Round(time.Second); {
+	case timestamp == nil:
+		return ""
+	case distance == 0:
+		return "now"
+	case distance > 0:
+		return "in " + units.FormatDuration(distance)
+	default:
+		return units.FormatDuration(-distance) + " ago"
+	}
+}
+
+var shellWordPattern = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+func isShellWord(text string) bool { return shellWordPattern.MatchString(text) }
+
+func formatShellCommand(words []string) string {
+	quoted := slices.Clone(words)
+	for i, word := range words {
+		if !isShellWord(word) {
+			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
+}
+
+func formatLabels(labels map[string]string) string {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+"="+labels[key])
+	}
+	return strings.Join(pairs, " ")
+}
+
+func formatSeconds(seconds float64) string { return units.FormatDuration(time.Duration(seconds * 1e9)) }
+
+func formatQuantity(resource umbrav1.Resource, amount float64) string {
+	switch resource {
+	case umbrav1.Resource_RESOURCE_POWER, umbrav1.Resource_RESOURCE_HEAT:
+		return units.FormatWatts(amount)
+	case umbrav1.Resource_RESOURCE_STORAGE, umbrav1.Resource_RESOURCE_MEMORY:
+		return units.FormatBytes(int64(amount))
+	case umbrav1.Resource_RESOURCE_BANDWIDTH:
+		return units.FormatBytes(int64(amount)) + "/s"
+	case umbrav1.Resource_RESOURCE_TIME:
+		return formatSeconds(amount)
+	case umbrav1.Resource_RESOURCE_ENERGY:
+		return units.FormatWattHours(amount / 3600)
+	}
+	return units.FormatNumber(amount, 0)
+}
+
+func describeChange(change *umbrav1.Change) string {
+	switch change.Kind {
+	case umbrav1.ChangeKind_CHANGE_KIND_REDUCED_POWER:
+		return fmt.Sprintf("runs at down to %s of the requested %s", units.FormatWatts(change.Granted), units.FormatWatts(change.Requested))
+	case umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION:
+		return "is suspended for " + formatSeconds(change.Granted) + " in total"
+	case umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL:
+		return fmt.Sprintf("checkpoints every %s, not every %s", formatSeconds(change.Granted), formatSeconds(change.Requested))
+	}
+	return fmt.Sprintf("%s from %g to %g", formatEnum(change.Kind), change.Requested, change.Granted)
+}
+
+func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
+	outcome, reason := formatEnum(decision.GetOutcome()), decision.GetReason()
+	if decision.GetVersion() > 0 {
+		outcome += fmt.Sprintf(" (version %d)", decision.Version)
+	}
+	rows.addField("Decision", outcome)
+	rows.addField("Reason", formatEnum(reason.GetCode())+": "+reason.GetMessage())
+	if resource := reason.GetResource(); resource != umbrav1.Resource_RESOURCE_UNSPECIFIED {
+		rows.addField("Budget", fmt.Sprintf("%s, %s requested, %s available",
+			strings.ToLower(formatEnum(resource)), formatQuantity(resource, reason.Requested), formatQuantity(resource, reason.Available)))
+	}
+	for _, change := range decision.GetChanges() {
+		rows.addField("Change", describeChange(change))
+	}
+	if window := decision.GetWindow(); window.GetStart() != nil {
+		rows.addField("Start", formatTimeFrom(window.Start, now))
+		rows.addField("Finish", formatTimeFrom(window.End, now))
+		if window.Reserved {
+			rows.addField("Window", strings.TrimSuffix("reserved on "+decision.Cell, " on "))
+		} else {
+			rows.addField("Window", "an estimate; nothing is reserved yet")
+		}
+	}
+	if suggestion := decision.GetSuggestion(); suggestion.GetPowerWatts() > 0 {
+		rows.addField("Would fit", fmt.Sprintf("--power %sW", units.FormatNumber(suggestion.PowerWatts, 3)))
+	}
+	if deadline := decision.GetSuggestion().GetDeadline(); deadline != nil {
+		roundedUp := deadline.AsTime().Add(time.Second - 1)
+		rows.addField("Would fit", "--deadline "+formatTimeFrom(timestamppb.New(roundedUp), now))
+	}
+}
+
+func addReservation(rows *table, segments []*umbrav1.Segment) {
+	if len(segments) == 0 {
+		return
+	}
+	rows.addRow()
+	rows.addRow("RESERVED FROM", "UNTIL", "POWER", "HEAT")
+	for _, segment := range segments {
+		rows.addRow(formatTime(segment.Start), formatTime(segment.End), units.FormatWatts(segment.PowerWatts), units.FormatWatts(segment.HeatWatts))
+	}
+}
+
+// describeCheckpoint says how much of a task's work is safe.
+func describeCheckpoint(task *umbrav1.Task, now time.Time) string {
+	checkpoint := task.Checkpoint
+	if checkpoint.GetCommittedAt() == nil {
+		if task.Epoch == 0 || client.IsFinished(task.State) {
+			return ""
+		}
+		return "none yet; the job starts again if its cell is lost"
+	}
+	description := fmt.Sprintf("%d, committed %s", checkpoint.Sequence, formatDistance(checkpoint.CommittedAt, now))
+	if len(checkpoint.Holders) > 0 {
+		description += fmt.Sprintf(", %s, verified on %s", units.FormatBytes(checkpoint.SizeBytes), strings.Join(checkpoint.Holders, ", "))
+	}
+	return description
+}
+
+func describeRequest(spec *umbrav1.TaskSpec) string {
+	description := units.FormatWatts(spec.PowerWatts) + " for " + units.FormatDuration(spec.Duration.AsDuration())
+	if spec.MinPowerWatts > 0 && spec.MinPowerWatts < spec.PowerWatts {
+		description += ", at least " + units.FormatWatts(spec.MinPowerWatts)
+	}
+	if spec.Priority != umbrav1.Priority_PRIORITY_UNSPECIFIED {
+		description += ", " + strings.ToLower(formatEnum(spec.Priority)) + " priority"
+	}
+	if spec.StateBytes > 0 {
+		description += ", " + units.FormatBytes(spec.StateBytes) + " of state"
+	}
+	if len(spec.Platforms) > 0 {
+		description += ", only on " + strings.Join(spec.Platforms, ", ")
+	}
+	return description
+}
+
+func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
+	state := formatEnum(task.State)
+	if task.Epoch > 0 && task.Cell != "" {
+		state += fmt.Sprintf(" on %s (epoch %d)", task.Cell, task.Epoch)
+	}
+	rows.addField("Task", task.RequestId)
+	rows.addField("Tenant", task.Tenant)
+	rows.addField("State", state)
+	rows.addField("Failure", task.Failure)
+	if task.ExitCode != nil {
+		rows.addField("Exit code", fmt.Sprint(*task.ExitCode))
+	}
+	if spec := task.Spec; spec != nil {
+		rows.addField("Request", describeRequest(spec))
+		rows.addField("Command", formatShellCommand(spec.GetExec().GetCommand()))
+		rows.addField("Labels", formatLabels(spec.Labels))
+		rows.addField("Deadline", formatTimeFrom(spec.Deadline, now))
+	}
+	addDecisionFields(rows, task.Decision, now)
+	if move := task.Move; move != nil && move.TargetCell != "" {
+		rows.addField("Move", fmt.Sprintf("to %s, begun %s", move.TargetCell, formatDistance(move.StartedAt, now)))
+	} else if move != nil {
+		rows.addField("Move", "saving the state; the task then waits for capacity")
+	}
+	rows.addField("Started", formatTimeFrom(task.StartedAt, now))
+	rows.addField("Finished", formatTimeFrom(task.FinishedAt, now))
+	rows.addField("Checkpoint", describeCheckpoint(task, now))
+	if count := task.Checkpoint.GetOutputCount(); count > 0 {
+		rows.addField("Outputs", fmt.Sprint(count, " committed"))
+	}
+	if task.EnergyWattHours > 0 || task.TransferredBytes > 0 {
+		rows.addField("Usage", fmt.Sprintf("%s, %s transferred, %s",
+			units.FormatWattHours(task.EnergyWattHours), units.FormatBytes(task.TransferredBytes), formatCount(int(task.MoveCount), "move")))
+	}
+	if len(task.Reservation) > 1 {
+		addReservation(rows, task.Reservation)
+	}
+}
+
+// describeStatus returns one line on a task's state and its cause.
+func describeStatus(task *umbrav1.Task) string {
+	status, decision := formatEnum(task.State), task.Decision
+	switch task.State {
+	case umbrav1.TaskState_TASK_STATE_SUCCEEDED, umbrav1.TaskState_TASK_STATE_CANCELLED:
+		return status
+	case umbrav1.TaskState_TASK_STATE_FAILED:
+		return status + ": " + task.Failure
+	case umbrav1.TaskState_TASK_STATE_REJECTED:
+		return status + ": " + decision.GetReason().GetMessage()
+	case umbrav1.TaskState_TASK_STATE_MOVING:
+		status += " from " + task.Cell
+	case umbrav1.TaskState_TASK_STATE_RUNNING, umbrav1.TaskState_TASK_STATE_SUSPENDED:
+		status += " on " + task.Cell
+	}
+	return fmt.Sprintf("%s (decision %d, %s: %s)", status, decision.GetVersion(), formatEnum(decision.GetOutcome()), decision.GetReason().GetMessage())
+}

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+)
+
+const (
+	maxConcurrentCalls = 64
+	maxReportedErrors  = 10
+)
+
+// mapTasks calls fetch concurrently for each index below count. It returns the
+// tasks of the calls that succeeded, in order, and the first errors of the others.
+func mapTasks(count int, fetch func(index int) (*umbrav1.Task, error)) ([]*umbrav1.Task, error) {
+	tasks, errs := make([]*umbrav1.Task, count), make([]error, count)
+	var group sync.WaitGroup
+	for worker := range min(count, maxConcurrentCalls) {
+		group.Go(func() {
+			for i := worker; i < count; i += maxConcurrentCalls {
+				tasks[i], errs[i] = fetch(i)
+			}
+		})
+	}
+	group.Wait()
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	if len(errs) > maxReportedErrors {
+		errs = append(errs[:maxReportedErrors], fmt.Errorf("and %s", formatCount(len(errs)-maxReportedErrors, "more error")))
+	}
+	return slices.DeleteFunc(tasks, func(task *umbrav1.Task) bool { return task == nil }), errors.Join(errs...)
+}
+
+// selectTasks returns the named tasks, with only their keys set, or else those that match the filter.
+func selectTasks(command *cobra.Command, cluster *connection, requestIDs []string, flags *filterFlags) ([]*umbrav1.Task, error) {
+	if (len(requestIDs) == 0) == flags.isEmpty() {
+		return nil, newUsageError("expected either task IDs or a filter such as --label")
+	}
+	var tasks []*umbrav1.Task
+	for _, requestID := range slices.Compact(slices.Sorted(slices.Values(requestIDs))) {
+		tasks = append(tasks, &umbrav1.Task{Tenant: cluster.tenant, RequestId: requestID})
+	}
+	if len(tasks) > 0 {
+		return tasks, nil
+	}
+	filter, err := flags.newFilter(cluster.tenant, nil)
+	if err != nil {
+		return nil, err
+	}
+	if tasks, err = collectTasks(command.Context(), cluster, filter); err == nil && len(tasks) == 0 {
+		err = exitError{errors.New("no task matches the filter"), exitNotFound}
+	}
+	return tasks, err
+}
+
+func newTaskCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "cancel {ID... | --label KEY=VALUE}",
+		Short:             "Cancel tasks by ID, or a tenant's unfinished tasks that match a filter",
+		Example:           "  umbra task cancel mosaic-17\n  umbra task cancel --label campaign=arctic --state pending",
+		ValidArgsFunction: completeRequestIDs,
+	}
+	filter := addFilterFlags(command)
+	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		selected, err := selectTasks(command, cluster, arguments, filter)
+		if err != nil {
+			return err
+		}
+		selected = slices.DeleteFunc(selected, func(task *umbrav1.Task) bool { return client.IsFinished(task.State) })
+		cancelled, err := mapTasks(len(selected), func(i int) (*umbrav1.Task, error) {
+			response, err := cluster.Tasks.CancelTask(command.Context(), &umbrav1.CancelTaskRequest{Tenant: cluster.tenant, RequestId: selected[i].RequestId})
+			return response.GetTask(), addTaskID("cancel", selected[i].RequestId, err)
+		})
+		return errors.Join(printTaskTable(command, cancelled), err)
+	})
+	return command
+}
+
+func newTaskApprovalCommand(name, summary string, isApproved bool) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " ID...", Short: summary, Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeRequestIDs,
+		Example: "  umbra task list --outcome needs_approval\n  umbra task " + name + " --tenant korin-survey mosaic-17",
+		RunE: runConnected(connectAsApprover, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			tasks, err := mapTasks(len(arguments), func(i int) (*umbrav1.Task, error) {
+				response, err := cluster.Tasks.ApproveTask(command.Context(),
+					&umbrav1.ApproveTaskRequest{Tenant: cluster.tenant, RequestId: arguments[i], Approved: isApproved})
+				return response.GetTask(), addTaskID(name, arguments[i], err)
+			})
+			return errors.Join(printTaskTable(command, tasks), err)
+		}),
+	}
+}
+
+// connectAsApprover is connectAsOperator with the same default tenant as connectAsTenant.
+func connectAsApprover(command *cobra.Command) (*connection, error) {
+	cluster, err := connectAsOperator(command)
+	if err == nil && cluster.tenant == "" {
+		cluster.tenant = selectDefaultTenant(cluster.config)
+	}
+	return cluster, err
+}
+
+func addTaskID(action, requestID string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %q: %w", action, requestID, err)
+}

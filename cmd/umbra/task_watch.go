@@ -1,0 +1,227 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+)
+
+func newTaskWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch [ID...]",
+		Short: "Print each change to tasks until interrupted, or until the named tasks finish",
+		Example: `  umbra task watch mosaic-17
+  umbra task watch --label campaign=arctic --json`,
+		ValidArgsFunction: completeRequestIDs,
+	}
+	flags := addFilterFlags(command)
+	cursor := command.Flags().String("cursor", "", "resume after the `cursor` that an earlier watch printed")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 || *cursor != "" {
+			return runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+				filter, err := flags.newFilter(cluster.tenant, arguments)
+				if err != nil {
+					return err
+				}
+				return watchFilter(command, cluster, &umbrav1.WatchTasksRequest{Filter: filter, Cursor: *cursor})
+			})(command, arguments)
+		}
+		return runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, _ []string) error {
+			selected, err := selectTasks(command, cluster, arguments, flags)
+			if err != nil {
+				return err
+			}
+			return newTaskFollower(cluster, selected).follow(command.Context(), func(task *umbrav1.Task) error {
+				return printTaskChange(command, task, time.Now())
+			})
+		})(command, arguments)
+	}
+	return command
+}
+
+func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.WatchTasksRequest) error {
+	cursor := request.Cursor
+	for response, err := range cluster.Watch(command.Context(), request) {
+		if err != nil {
+			if cursor != "" && status.Code(err) != codes.OutOfRange {
+				fmt.Fprintln(command.ErrOrStderr(), "Resume with --cursor", formatShellCommand([]string{cursor}))
+			}
+			return err
+		}
+		for _, commit := range response.Commits {
+			for _, task := range commit.Tasks {
+				if err := printTaskChange(command, task, commit.Time.AsTime()); err != nil {
+					return err
+				}
+			}
+		}
+		cursor = response.Cursor
+	}
+	return nil
+}
+
+func printTaskChange(command *cobra.Command, task *umbrav1.Task, at time.Time) error {
+	return printResult(command, task, func(rows *table) {
+		description := describeStatus(task)
+		if sequence := task.Checkpoint.GetSequence(); sequence > 0 && !client.IsFinished(task.State) {
+			description += fmt.Sprint(", checkpoint ", sequence)
+		}
+		rows.addRow(at.UTC().Format(time.TimeOnly), task.Tenant+"/"+task.RequestId, description)
+	})
+}
+
+func newTaskWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "wait {ID... | --label KEY=VALUE}",
+		Short:             "Wait until tasks finish, and exit with 3 unless all succeed",
+		Example:           "  umbra task wait --label campaign=arctic --timeout 2h",
+		ValidArgsFunction: completeRequestIDs,
+	}
+	flags := addFilterFlags(command)
+	applyTimeout := addTimeoutFlag(command)
+	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		defer applyTimeout()()
+		tasks, err := selectTasks(command, cluster, arguments, flags)
+		if err == nil {
+			tasks, err = waitForTasks(command, cluster, tasks)
+		}
+		if err != nil {
+			return err
+		}
+		return errors.Join(printTasks(command, tasks), checkNoneFailed(tasks))
+	})
+	return command
+}
+
+// addTimeoutFlag adds --timeout. The returned function applies it to the command's context.
+func addTimeoutFlag(command *cobra.Command) (applyTimeout func() context.CancelFunc) {
+	var timeout time.Duration
+	command.Flags().Var(newDurationValue(&timeout), "timeout", "stop waiting after this time, and exit with 6 (default: never)")
+	return func() context.CancelFunc {
+		if timeout == 0 {
+			return func() {}
+		}
+		// A timer, unlike a deadline, leaves the client's own retry timeout in force.
+		ctx, cancel := context.WithCancelCause(command.Context())
+		timer := time.AfterFunc(timeout, func() { cancel(exitError{fmt.Errorf("timed out after %v", timeout), exitUnavailable}) })
+		command.SetContext(ctx)
+		return func() { timer.Stop() }
+	}
+}
+
+// waitForTasks returns the final state of tasks, and reports progress on standard error.
+func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.Task) ([]*umbrav1.Task, error) {
+	follower := newTaskFollower(cluster, tasks)
+	progress, lastLine := rate.Sometimes{Interval: time.Second}, ""
+	printLine := func(line string) {
+		if line != lastLine {
+			fmt.Fprintln(command.ErrOrStderr(), time.Now().UTC().Format(time.TimeOnly), escapeText(line))
+		}
+		lastLine = line
+	}
+	err := follower.follow(command.Context(), func(task *umbrav1.Task) error {
+		if len(tasks) == 1 {
+			printLine(task.RequestId + " " + describeStatus(task))
+		} else {
+			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", follower.finishedCount, len(tasks))) })
+		}
+		return nil
+	})
+	return follower.tasks, err
+}
+
+// taskFollower follows any number of one tenant's tasks on a single watch.
+type taskFollower struct {
+	cluster *connection
+	// tasks holds the newest state seen of each task. Its revision is 0 before the first.
+	tasks         []*umbrav1.Task
+	indexByID     map[string]int
+	finishedCount int
+}
+
+// maxWatchedIDs is the number of request IDs above which a watch is filtered by the client.
+const maxWatchedIDs = 100
+
+func newTaskFollower(cluster *connection, tasks []*umbrav1.Task) *taskFollower {
+	follower := &taskFollower{cluster: cluster, indexByID: map[string]int{}}
+	for i, task := range tasks {
+		follower.tasks = append(follower.tasks, &umbrav1.Task{RequestId: task.RequestId})
+		follower.indexByID[task.RequestId] = i
+	}
+	return follower
+}
+
+// follow calls onChange with each task's present state and then each newer one, until all have finished.
+func (f *taskFollower) follow(ctx context.Context, onChange func(*umbrav1.Task) error) error {
+	for {
+		if err := f.followUntilExpired(ctx, onChange); status.Code(err) != codes.OutOfRange {
+			return err
+		}
+	}
+}
+
+func (f *taskFollower) followUntilExpired(ctx context.Context, onChange func(*umbrav1.Task) error) error {
+	filter := &umbrav1.TaskFilter{Tenant: f.cluster.tenant}
+	if len(f.tasks) <= maxWatchedIDs {
+		filter.RequestIds = slices.Collect(maps.Keys(f.indexByID))
+	}
+	hasRead := false
+	for response, err := range f.cluster.Watch(ctx, &umbrav1.WatchTasksRequest{Filter: filter}) {
+		var changed []*umbrav1.Task
+		if err == nil && !hasRead {
+			// The reads follow the first cursor, so no change falls between them and the watch.
+			changed, err = f.readTasks(ctx)
+			hasRead = true
+		}
+		if err != nil {
+			return err
+		}
+		for _, commit := range response.Commits {
+			changed = append(changed, commit.Tasks...)
+		}
+		for _, task := range changed {
+			if f.recordTask(task) {
+				if err := onChange(task); err != nil {
+					return err
+				}
+			}
+		}
+		if f.finishedCount == len(f.tasks) {
+			break
+		}
+	}
+	return nil
+}
+
+func (f *taskFollower) readTasks(ctx context.Context) ([]*umbrav1.Task, error) {
+	return mapTasks(len(f.tasks), func(i int) (*umbrav1.Task, error) {
+		response, err := f.cluster.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: f.cluster.tenant, RequestId: f.tasks[i].RequestId})
+		return response.GetTask(), addTaskID("get", f.tasks[i].RequestId, err)
+	})
+}
+
+// recordTask reports whether task is a newer state of a followed task.
+func (f *taskFollower) recordTask(task *umbrav1.Task) bool {
+	index, ok := f.indexByID[task.RequestId]
+	if !ok || task.Revision <= f.tasks[index].Revision || client.IsFinished(f.tasks[index].State) {
+		return false
+	}
+	if task.Spec == nil {
+		task.Spec = f.tasks[index].Spec
+	}
+	if f.tasks[index] = task; client.IsFinished(task.State) {
+		f.finishedCount++
+	}
+	return true
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/units"
+)
+
+func init() { registerCommand(newTenantCommand) }
+
+func newTenantCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "tenant", Short: "Create tenants, set their quotas and export their usage",
+		Example: "  umbra tenant create korin-survey\n  umbra tenant list --csv > usage.csv",
+	}
+	addClientFlags(command)
+	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand())
+	return command
+}
+
+func newTenantCreateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "create NAME", Short: "Create a tenant, and print its token", Args: cobra.ExactArgs(1),
+		Example: "  UMBRA_TOKEN=$(umbra tenant create korin-survey --lifetime 90d) umbra task list",
+	}
+	var lifetime time.Duration
+	command.Flags().Var(newDurationValue(&lifetime), "lifetime", "lifetime of the token (default: unlimited)")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		request := &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: arguments[0]}
+		if lifetime > 0 {
+			request.Lifetime = durationpb.New(lifetime)
+		}
+		response, err := cluster.Tokens.CreateToken(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, func(rows *table) { rows.addRow(response.Token) })
+	})
+	return command
+}
+
+func newTenantGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "get [NAME]", Short: "Show a tenant's quota, what remains of it, and its usage", Args: cobra.MaximumNArgs(1),
+		Example: "  umbra tenant get korin-survey",
+		RunE: runConnected(connectAsApprover, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			if len(arguments) > 0 {
+				cluster.tenant = arguments[0]
+			}
+			return printTenant(command, cluster, cluster.tenant)
+		}),
+	}
+}
+
+func printTenant(command *cobra.Command, cluster *connection, name string) error {
+	tenant, err := cluster.Tenants.GetTenant(command.Context(), &umbrav1.GetTenantRequest{Tenant: name})
+	if err != nil {
+		return err
+	}
+	return printResult(command, tenant, func(rows *table) {
+		usage, quota, load := tenant.Usage, tenant.Quota, tenant.Load
+		rows.addField("Tenant", tenant.Tenant)
+		rows.addField("Finished tasks", fmt.Sprintf("%d succeeded, %d failed, %d cancelled, %d rejected",
+			usage.GetSucceededTasks(), usage.GetFailedTasks(), usage.GetCancelledTasks(), usage.GetRejectedTasks()))
+		rows.addField("Energy", units.FormatWattHours(usage.GetEnergyWattHours()))
+		rows.addField("Transferred", units.FormatBytes(usage.GetTransferredBytes()))
+		if quota.GetWeight() > 0 {
+			rows.addField("Weight", fmt.Sprint(quota.Weight))
+		}
+		rows.addRow()
+		rows.addRow("QUOTA", "IN USE", "LIMIT", "REMAINING")
+		addQuotaRow(rows, "Running power", load.GetRunningPowerWatts(), quota.GetRunningPowerWatts(), units.FormatWatts)
+		addQuotaRow(rows, "Critical power", load.GetCriticalPowerWatts(), quota.GetCriticalPowerWatts(), units.FormatWatts)
+		addQuotaRow(rows, "Reserved energy", load.GetReservedEnergyWattHours(), quota.GetReservedEnergyWattHours(), units.FormatWattHours)
+		addQuotaRow(rows, "Live tasks", load.GetLiveTasks(), quota.GetLiveTasks(), func(count int64) string { return fmt.Sprint(count) })
+		addQuotaRow(rows, "Storage", load.GetStorageBytes(), quota.GetStorageBytes(), units.FormatBytes)
+	})
+}
+
+func addQuotaRow[Amount int64 | float64](rows *table, label string, used, limit Amount, format func(Amount) string) {
+	if limit == 0 {
+		rows.addRow(label, format(used), "default", "-")
+	} else {
+		rows.addRow(label, format(used), format(limit), format(max(0, limit-used)))
+	}
+}
+
+func newTenantListCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "list", Aliases: []string{"usage"}, Short: "List every tenant's usage", Args: cobra.NoArgs,
+		Example: "  umbra tenant list --csv > usage.csv",
+	}
+	isCSV := command.Flags().Bool("csv", false, "print CSV that is safe to open in a spreadsheet")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+		usages := listUsage(command.Context(), cluster)
+		if *isCSV {
+			headers := []any{"tenant", "succeeded_tasks", "failed_tasks", "cancelled_tasks", "rejected_tasks", "energy_watt_hours", "storage_bytes", "transferred_bytes"}
+			return printCSV(command.OutOrStdout(), usages, headers, func(u *umbrav1.Usage) []any {
+				return []any{u.Tenant, u.SucceededTasks, u.FailedTasks, u.CancelledTasks, u.RejectedTasks, u.EnergyWattHours, u.StorageBytes, u.TransferredBytes}
+			})
+		}
+		headers := []any{"TENANT", "SUCCEEDED", "FAILED", "CANCELLED", "REJECTED", "ENERGY", "STORAGE", "TRANSFERRED"}
+		return printList(command, usages, headers, func(u *umbrav1.Usage) []any {
+			return []any{
+				u.Tenant, u.SucceededTasks, u.FailedTasks, u.CancelledTasks, u.RejectedTasks,
+				units.FormatWattHours(u.EnergyWattHours), units.FormatBytes(u.StorageBytes), units.FormatBytes(u.TransferredBytes),
+			}
+		})
+	})
+	return command
+}
+
+func listUsage(ctx context.Context, cluster *connection) iter.Seq2[*umbrav1.Usage, error] {
+	return func(yield func(*umbrav1.Usage, error) bool) {
+		for request := (&umbrav1.ListUsageRequest{PageSize: 1000}); ; {
+			page, err := cluster.Tenants.ListUsage(ctx, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, usage := range page.Usage {
+				if !yield(usage, nil) {
+					return
+				}
+			}
+			if request.PageToken = page.NextPageToken; request.PageToken == "" {
+				return
+			}
+		}
+	}
+}
+
+func newTenantSetQuotaCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "set-quota NAME", Short: "Replace a tenant's quota; an omitted limit returns to the default", Args: cobra.ExactArgs(1),
+		Example: "  umbra tenant set-quota korin-survey --running-power 50kW --critical-power 5kW --weight 2",
+	}
+	quota, flags := &umbrav1.Quota{}, command.Flags()
+	flags.Var(newWattsValue(&quota.RunningPowerWatts), "running-power", "power of the tenant's running jobs")
+	flags.Var(newWattsValue(&quota.CriticalPowerWatts), "critical-power", "power of its critical jobs")
+	flags.Var(parsedValue[float64]{&quota.ReservedEnergyWattHours, "energy", units.ParseWattHours, units.FormatWattHours}, "reserved-energy", "energy that its reservations cover")
+	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
+	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "storage of its checkpoints, results and artifacts")
+	flags.Int64Var(&quota.Weight, "weight", 0, "its share of contended capacity, relative to other tenants")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		if _, err := cluster.Tenants.SetQuota(command.Context(), &umbrav1.SetQuotaRequest{Tenant: arguments[0], Quota: quota}); err != nil {
+			return err
+		}
+		return printTenant(command, cluster, arguments[0])
+	})
+	return command
+}
