@@ -55,7 +55,7 @@ type TransportConfig struct {
 	// GetLogDirectory, if set, returns the log directory of the job that is
 	// writing an object here, or "".
 	GetLogDirectory func(ObjectID) string
-	// OnReceived, if set, is called once a pushed version is verified here.
+	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
 	SendLimiter    *Limiter

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
@@ -196,7 +197,7 @@ func TestUploadResumesVerifiesAndReplicates(t *testing.T) {
 	upload := func(offset int64, data []byte) (UploadResult, error) {
 		return client.Upload(t.Context(), UploadRequest{
 			Object: testObject, Chain: []Peer{first.peer, second.peer},
-			Size: int64(len(content)), Digest: computeDigest(content), Offset: offset, Data: data,
+			Size: int64(len(content)), SHA256: sha256.Sum256(content), Offset: offset, Data: data,
 		})
 	}
 	_, err := upload(0, generateBytes(2, len(content)))

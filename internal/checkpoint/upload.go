@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,8 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"time"
-
-	"lukechampine.com/blake3"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
@@ -30,9 +29,10 @@ type UploadRequest struct {
 	Priority Priority
 	// Chain lists the replicas. The first stages the parts.
 	Chain []Peer
-	// Size and Digest describe the whole artifact.
+	// Size and SHA256 describe the whole artifact. Clients compute that digest, and
+	// unlike BLAKE3 it is in every standard library.
 	Size   int64
-	Digest Digest
+	SHA256 [sha256.Size]byte
 	// Data is ignored unless Offset equals the number of staged bytes.
 	Offset int64
 	Data   []byte
@@ -60,7 +60,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 		return UploadResult{}, err
 	}
 	defer s.close()
-	upload := &pb.Upload{Size: request.Size, Digest: request.Digest[:], Offset: request.Offset, PartSize: int64(len(request.Data))}
+	upload := &pb.Upload{Size: request.Size, Digest: request.SHA256[:], Offset: request.Offset, PartSize: int64(len(request.Data))}
 	if err := s.writeMessage(frameUpload, upload); err != nil {
 		return UploadResult{}, err
 	}
@@ -98,6 +98,9 @@ func (t transfer) acceptUpload(s *stream, chain []Peer) error {
 	}
 	reply := &pb.Reply{StagedBytes: stagedBytes}
 	if snapshot.Result.Exists() {
+		if t.config.OnReceived != nil {
+			t.config.OnReceived(snapshot)
+		}
 		receipts, err := t.Replicate(s.ctx, t.id, t.version, chain, t.rank.priority)
 		if err != nil {
 			return s.refuse(err)
@@ -183,7 +186,7 @@ func (t transfer) stagePart(s *stream, upload *pb.Upload, file *os.File) (int64,
 }
 
 func verifyUpload(file *os.File, upload *pb.Upload) error {
-	hasher := blake3.New(digestSize, nil)
+	hasher := sha256.New()
 	if _, err := io.CopyBuffer(hasher, io.NewSectionReader(file, 0, MaxTreeBytes), make([]byte, maxChunkSize)); err != nil {
 		return err
 	}
