@@ -47,6 +47,8 @@ type Claims struct {
 // Join names the node that a join token admits, and tells it where the cluster is.
 type Join struct {
 	Identity pki.Identity `json:"identity"`
+	// Address is the host:port of a server.
+	Address string `json:"address,omitempty"`
 	// Hosts are the DNS names and IP addresses to put in the certificate.
 	Hosts           []string `json:"hosts,omitempty"`
 	ServerAddresses []string `json:"servers"`
@@ -54,13 +56,13 @@ type Join struct {
 }
 
 // NewClaims returns the claims of a new token. A zero lifetime never expires.
-func NewClaims(role Role, name, tenant string, lifetime time.Duration) *Claims {
+func NewClaims(role Role, name, tenant string, now time.Time, lifetime time.Duration) *Claims {
 	claims := &Claims{Role: role, Tenant: tenant}
 	claims.ID = strings.ToLower(rand.Text()[:16])
 	claims.Subject = name
-	claims.IssuedAt = jwt.NewNumericDate(time.Now())
+	claims.IssuedAt = jwt.NewNumericDate(now)
 	if lifetime != 0 {
-		claims.ExpiresAt = jwt.NewNumericDate(time.Now().Add(lifetime))
+		claims.ExpiresAt = jwt.NewNumericDate(now.Add(lifetime))
 	}
 	return claims
 }

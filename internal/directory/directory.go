@@ -5,6 +5,7 @@ package directory
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/x509"
 	"encoding/binary"
 	"fmt"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
@@ -81,6 +83,9 @@ func (d Directory) Validate() error {
 		}
 	}
 	for index, shard := range d.Shards {
+		if len(shard.Replicas) == 0 || len(slices.Compact(slices.Sorted(slices.Values(shard.Replicas)))) < len(shard.Replicas) {
+			return fmt.Errorf("shard %d has the replicas %q, expected one or more distinct servers", index, shard.Replicas)
+		}
 		for _, name := range shard.Replicas {
 			if d.FindServer(name) == nil {
 				return fmt.Errorf("shard %d has a replica on the unknown server %s", index, name)
@@ -89,6 +94,24 @@ func (d Directory) Validate() error {
 	}
 	return nil
 }
+
+// Edit returns a mutable copy at the next revision.
+func (d Directory) Edit() Directory {
+	edited := proto.CloneOf(d.Directory)
+	edited.Revision++
+	edited.Platforms, edited.RevokedTokens, edited.RevokedNodes = allocateMap(edited.Platforms), allocateMap(edited.RevokedTokens), allocateMap(edited.RevokedNodes)
+	return Directory{edited}
+}
+
+func allocateMap[V any](entries map[string]V) map[string]V {
+	if entries == nil {
+		return map[string]V{}
+	}
+	return entries
+}
+
+// HasSameContent reports whether the result of base.Edit is still unchanged.
+func (d Directory) HasSameContent(base Directory) bool { return proto.Equal(d.Directory, base.Edit().Directory) }
 
 // FindServer returns the server with the given name, or nil.
 func (d Directory) FindServer(name string) *directorypb.Server {
@@ -158,9 +181,24 @@ func (d Directory) IssueCertificate(identity pki.Identity, hosts []string, publi
 	if err != nil {
 		return "", err
 	}
+	identity.Generation = d.Revision
 	lifetime := time.Duration(d.CertificateLifetimeSeconds) * time.Second
 	certificatePEM, err := authority.IssueCertificate(identity, hosts, publicKey, lifetime)
 	return string(certificatePEM), err
+}
+
+// IsRevoked reports whether the certificate that asserts identity is revoked.
+func (d Directory) IsRevoked(identity pki.Identity) bool {
+	return identity.Generation < d.RevokedNodes[identity.String()]
+}
+
+// HasSigned reports whether certificate is from the signing authority.
+func (d Directory) HasSigned(certificate *x509.Certificate) (bool, error) {
+	authority, err := d.ParseSigningAuthority()
+	if err != nil {
+		return false, err
+	}
+	return authority.HasIssued(certificate), nil
 }
 
 // IssueBundle returns the credentials of a node, with a new key.

@@ -70,11 +70,25 @@ func (d Directory) SelectReplicas(count int, excluded ...string) []string {
 	return names
 }
 
-// SelectPlatformShard returns the shard that has the fewest platforms.
-func (d Directory) SelectPlatformShard() uint32 {
-	platformCounts := make([]int, len(d.Shards))
+// CountReadyShards returns the number of shards that serve requests. Only the last shard can be unready.
+func (d Directory) CountReadyShards() uint32 {
+	if d.Shards[len(d.Shards)-1].FoundingNonce != "" {
+		return uint32(len(d.Shards) - 1)
+	}
+	return uint32(len(d.Shards))
+}
+
+// CountPlatforms returns the number of platforms of each ready shard.
+func (d Directory) CountPlatforms() []int {
+	platformCounts := make([]int, d.CountReadyShards())
 	for _, shard := range d.Platforms {
 		platformCounts[shard]++
 	}
+	return platformCounts
+}
+
+// SelectPlatformShard returns the ready shard that has the fewest platforms.
+func (d Directory) SelectPlatformShard() uint32 {
+	platformCounts := d.CountPlatforms()
 	return uint32(slices.Index(platformCounts, slices.Min(platformCounts)))
 }

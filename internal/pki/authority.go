@@ -5,14 +5,13 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/hex"
 	"encoding/pem"
 	"fmt"
 	"net"
+	"strconv"
 	"time"
 )
 
@@ -59,12 +58,6 @@ func ParseAuthority(certificatePEM, keyPEM []byte) (*Authority, error) {
 	return &Authority{certificate: pair.Leaf, key: pair.PrivateKey}, nil
 }
 
-// Fingerprint returns a short hexadecimal digest of the authority's certificate.
-func (a *Authority) Fingerprint() string {
-	digest := sha256.Sum256(a.certificate.Raw)
-	return hex.EncodeToString(digest[:8])
-}
-
 // HasIssued reports whether the authority signed certificate.
 func (a *Authority) HasIssued(certificate *x509.Certificate) bool {
 	return certificate.CheckSignatureFrom(a.certificate) == nil
@@ -77,7 +70,11 @@ func (a *Authority) IssueCertificate(identity Identity, hosts []string, publicKe
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: identity.Name, OrganizationalUnit: []string{string(identity.Role)}},
+		Subject:     pkix.Name{
+CommonName: identity.Name,
+OrganizationalUnit: []string{string(identity.Role)},
+SerialNumber: strconv.FormatUint(identity.Generation, 10),
+},
 		URIs:        identity.encodeCells(),
 		NotBefore:   time.Now().Add(-backdating),
 		NotAfter:    time.Now().Add(lifetime),

@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -56,6 +57,9 @@ type Identity struct {
 	Name string `json:"name"`
 	// Cells lists the cells of an agent process. It is sorted in an identity read from a certificate.
 	Cells []string `json:"cells,omitempty"`
+	// Generation orders the certificates of a node without a clock. A revocation
+	// voids every certificate of the node below some generation.
+	Generation uint64 `json:"-"`
 }
 
 // HasCell reports whether an identity read from a certificate may act for cell.
@@ -101,6 +105,7 @@ func (i Identity) encodeCells() []*url.URL {
 
 func readIdentity(certificate *x509.Certificate) Identity {
 	identity := Identity{Name: certificate.Subject.CommonName}
+	identity.Generation, _ = strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // Absent is generation 0.
 	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
 		identity.Role = Role(units[0])
 	}

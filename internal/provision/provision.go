@@ -105,7 +105,7 @@ func (c *Cluster) IssueToken(role auth.Role, name string) (string, error) {
 	if role == auth.RoleTenant {
 		tenant = name
 	}
-	return auth.SignToken(c.directory.DeriveTokenKey(), auth.NewClaims(role, name, tenant, 0))
+	return auth.SignToken(c.directory.DeriveTokenKey(), auth.NewClaims(role, name, tenant, time.Now(), 0))
 }
 
 // RequireEmpty returns an error if path is a directory with entries.

@@ -1143,9 +1143,12 @@ func (x *WatchTasksRequest) GetIncludeCells() bool {
 }
 
 type WatchTasksResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commits       []*Commit              `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
-	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A response without commits arrives about once a second.
+	Commits []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
+	Cursor  string    `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// For each shard, the sequence that cursor stands for.
+	Sequences     []uint64 `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1194,6 +1197,13 @@ func (x *WatchTasksResponse) GetCursor() string {
 	return ""
 }
 
+func (x *WatchTasksResponse) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 // Commit holds the records that one ledger transaction changed atomically.
 type Commit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1202,7 +1212,7 @@ type Commit struct {
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	Tasks    []*Task                `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// Cells whose own record changed; their reserved totals are not set.
+	// Cells whose own record changed; their reserved totals are not set, in the timeline either.
 	Cells         []*Cell `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1355,10 +1365,11 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x11WatchTasksRequest\x12,\n" +
 	"\x06filter\x18\x01 \x01(\v2\x14.umbra.v1.TaskFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
-	"\rinclude_cells\x18\x03 \x01(\bR\fincludeCells\"X\n" +
+	"\rinclude_cells\x18\x03 \x01(\bR\fincludeCells\"v\n" +
 	"\x12WatchTasksResponse\x12*\n" +
 	"\acommits\x18\x01 \x03(\v2\x10.umbra.v1.CommitR\acommits\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"\xb6\x01\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\"\xb6\x01\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +

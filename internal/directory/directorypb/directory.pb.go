@@ -47,10 +47,12 @@ type Directory struct {
 	// The expiry of each revoked token by ID, in Unix seconds; 0 if it has none.
 	RevokedTokens              map[string]int64 `protobuf:"bytes,10,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	CertificateLifetimeSeconds int64            `protobuf:"varint,11,opt,name=certificate_lifetime_seconds,json=certificateLifetimeSeconds,proto3" json:"certificate_lifetime_seconds,omitempty"`
-	// By "role/name", the time in Unix seconds up to which a node's certificates are revoked.
-	RevokedNodes  map[string]int64 `protobuf:"bytes,12,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// By "role/name", the revision that revoked a node. Certificates issued at an earlier revision are void.
+	RevokedNodes map[string]uint64 `protobuf:"bytes,12,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The revision of the last change to authorities or signing_authority.
+	AuthorityRevision uint64 `protobuf:"varint,13,opt,name=authority_revision,json=authorityRevision,proto3" json:"authority_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -160,11 +162,18 @@ func (x *Directory) GetCertificateLifetimeSeconds() int64 {
 	return 0
 }
 
-func (x *Directory) GetRevokedNodes() map[string]int64 {
+func (x *Directory) GetRevokedNodes() map[string]uint64 {
 	if x != nil {
 		return x.RevokedNodes
 	}
 	return nil
+}
+
+func (x *Directory) GetAuthorityRevision() uint64 {
+	if x != nil {
+		return x.AuthorityRevision
+	}
+	return 0
 }
 
 type Server struct {
@@ -224,7 +233,10 @@ type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The servers that hold, or are to hold, a replica. The shard's Raft
 	// membership converges on this list.
-	Replicas      []string `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []string `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Set while the shard is being created. It names the initial log that the
+	// first replica has staged. The shard gets no platform until it is cleared.
+	FoundingNonce string `protobuf:"bytes,2,opt,name=founding_nonce,json=foundingNonce,proto3" json:"founding_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +276,13 @@ func (x *Shard) GetReplicas() []string {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *Shard) GetFoundingNonce() string {
+	if x != nil {
+		return x.FoundingNonce
+	}
+	return ""
 }
 
 type Authority struct {
@@ -322,7 +341,7 @@ var File_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xcd\x06\n" +
+	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xfc\x06\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -336,7 +355,8 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0erevoked_tokens\x18\n" +
 	" \x03(\v2-.umbra.directory.Directory.RevokedTokensEntryR\rrevokedTokens\x12@\n" +
 	"\x1ccertificate_lifetime_seconds\x18\v \x01(\x03R\x1acertificateLifetimeSeconds\x12Q\n" +
-	"\rrevoked_nodes\x18\f \x03(\v2,.umbra.directory.Directory.RevokedNodesEntryR\frevokedNodes\x1a<\n" +
+	"\rrevoked_nodes\x18\f \x03(\v2,.umbra.directory.Directory.RevokedNodesEntryR\frevokedNodes\x12-\n" +
+	"\x12authority_revision\x18\r \x01(\x04R\x11authorityRevision\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
@@ -345,12 +365,13 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11RevokedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"6\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"6\n" +
 	"\x06Server\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"#\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"J\n" +
 	"\x05Shard\x12\x1a\n" +
-	"\breplicas\x18\x01 \x03(\tR\breplicas\"M\n" +
+	"\breplicas\x18\x01 \x03(\tR\breplicas\x12%\n" +
+	"\x0efounding_nonce\x18\x02 \x01(\tR\rfoundingNonce\"M\n" +
 	"\tAuthority\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\x12\x17\n" +
 	"\akey_pem\x18\x02 \x01(\tR\x06keyPemB@Z>github.com/kobalt-orbital/umbra/internal/directory/directorypbb\x06proto3"

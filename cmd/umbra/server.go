@@ -1,0 +1,56 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/server"
+)
+
+func init() { registerCommand(newServerCommand) }
+
+func newServerCommand() *cobra.Command {
+	var config server.Config
+	var faultSocket string
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run a server: replicate the ledger, plan, and serve the API",
+		Long: `Run a server. Its name, its address and its peers come from the credentials
+directory, which "umbra cluster init" or "umbra cluster join" creates. With an
+empty data directory, it fetches its replicas from its peers.
+
+On SIGTERM it hands over leadership and finishes the calls in progress. Logs are
+JSON lines on standard error.`,
+		Example: "  umbra server --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
+			if config.Injector, err = fault.Listen(faultSocket); err != nil {
+				return err
+			}
+			defer config.Injector.Close()
+			running, err := server.Start(config)
+			if err != nil {
+				return err
+			}
+			<-command.Context().Done()
+			return running.Shutdown()
+		},
+	}
+	addServerDirectoryFlags(command, &config)
+	flags := command.Flags()
+	flags.StringVar(&config.ListenAddress, "listen", "", "`host:port` to listen on (default: the server's address in the cluster)")
+	flags.StringVar(&faultSocket, "fault-socket", "", "`path` of a Unix socket through which tests inject faults")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	return command
+}
+
+func addServerDirectoryFlags(command *cobra.Command, config *server.Config) {
+	command.Flags().StringVar(&config.CredentialsDirectory, "credentials-dir", "", "`directory` of the server's credentials (required)")
+	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the server's replicas (required)")
+	cobra.CheckErr(command.MarkFlagRequired("credentials-dir"))
+	cobra.CheckErr(command.MarkFlagRequired("data-dir"))
+}

@@ -1,0 +1,193 @@
+package convert
+
+import (
+	"fmt"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+const (
+	maxPublishedCells        = 16384
+	maxForecastSteps         = 1024
+	maxBackplaneBitsPerSecond = 1e13
+)
+
+// ToAPICell converts a cell's own record at the ledger time now. The totals that tasks imply stay unset.
+func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
+	telemetry, limit := cell.Telemetry, findLimit(cell, now)
+	return &umbrav1.Cell{
+		Name:                 cell.Name,
+		Platform:             cell.Platform,
+		State:                computeCellState(cell),
+		PowerLimitWatts:      toWatts(limit.GetPower()),
+		HeatLimitWatts:       toWatts(limit.GetHeat()),
+		SafetyPowerWatts:     toWatts(telemetry.GetSafetyPower()),
+		SafetyHeatWatts:      toWatts(telemetry.GetSafetyHeat()),
+		SafetyAlarm:          limit.GetPower() < telemetry.GetSafetyPower() || limit.GetHeat() < telemetry.GetSafetyHeat(),
+		TelemetryStale:       cell.TelemetryStale,
+		InEclipse:            telemetry.GetInEclipse(),
+		Shard:                shard,
+		Incarnation:          cell.Incarnation,
+		StorageBytes:         cell.Agent.GetStorageBytes(),
+		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
+		PublicationSequence:  telemetry.GetSequence(),
+	}
+}
+
+// ToAPILimits returns a timeline of the cell's limits, without reservations.
+func ToAPILimits(cell *ledgerpb.Cell) []*umbrav1.TimelineStep {
+	steps := make([]*umbrav1.TimelineStep, len(cell.Limits))
+	for index, step := range cell.Limits {
+		steps[index] = &umbrav1.TimelineStep{Start: ToTimestamp(step.Start), PowerLimitWatts: toWatts(step.Power), HeatLimitWatts: toWatts(step.Heat)}
+	}
+	return steps
+}
+
+// SummarizeCell is ToAPICell with the totals, and with the timeline if withTimeline is set.
+func SummarizeCell(summary *shardpb.CellSummary, shard uint32, now int64, withTimeline bool) *umbrav1.Cell {
+	cell := ToAPICell(summary.Record, shard, now)
+	cell.JobCount, cell.CopyCount, cell.MoveCount = summary.JobCount, summary.ObjectCount, summary.MoveCount
+	cell.ReservedStorageBytes = summary.ReservedStorage
+	for index, step := range summary.Timeline {
+		converted := toAPITimelineStep(summary.Record, step, max(step.Start, now))
+		if index == 0 {
+			cell.ReservedPowerWatts, cell.ReservedHeatWatts = converted.ReservedPowerWatts, converted.ReservedHeatWatts
+		}
+		if withTimeline {
+			cell.Timeline = append(cell.Timeline, converted)
+		}
+	}
+	return cell
+}
+
+// toAPITimelineStep adds the safety share, which gets all of a limit that is below it.
+func toAPITimelineStep(cell *ledgerpb.Cell, step *shardpb.TimelineStep, start int64) *umbrav1.TimelineStep {
+	limit := findLimit(cell, start)
+	return &umbrav1.TimelineStep{
+		Start:              ToTimestamp(start),
+		PowerLimitWatts:    toWatts(limit.GetPower()),
+		HeatLimitWatts:     toWatts(limit.GetHeat()),
+		ReservedPowerWatts: toWatts(step.ReservedPower + min(limit.GetPower(), cell.Telemetry.GetSafetyPower())),
+		ReservedHeatWatts:  toWatts(step.ReservedHeat + min(limit.GetHeat(), cell.Telemetry.GetSafetyHeat())),
+	}
+}
+
+// findLimit returns the step that holds at time, or nil if the cell has no limits.
+func findLimit(cell *ledgerpb.Cell, time int64) *ledgerpb.LimitStep {
+	for index, step := range slices.Backward(cell.Limits) {
+		if step.Start <= time || index == 0 {
+			return step
+		}
+	}
+	return nil
+}
+
+func computeCellState(cell *ledgerpb.Cell) umbrav1.CellState {
+	switch {
+	case cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST || cell.Deleted:
+		return umbrav1.CellState_CELL_STATE_LOST
+	case cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE:
+		return umbrav1.CellState_CELL_STATE_UNREACHABLE
+	case cell.Telemetry.GetDegraded():
+		return umbrav1.CellState_CELL_STATE_DEGRADED
+	case cell.Draining:
+		return umbrav1.CellState_CELL_STATE_DRAINING
+	default:
+		return umbrav1.CellState_CELL_STATE_READY
+	}
+}
+
+// ListDrainBlockers says what an evacuating cell is waiting for, given the tasks and objects that name it.
+func ListDrainBlockers(cell *ledgerpb.Cell, tasks []*ledgerpb.Task, objects []*ledgerpb.Object) []string {
+	if !ledger.IsEvacuating(cell) {
+		return nil
+	}
+	var blockers []string
+	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED && len(tasks)+len(objects) > 0 {
+		blockers = append(blockers, "the cell's agent is not connected")
+	}
+	queuedCount, unreplacedCount := 0, 0
+	for _, task := range tasks {
+		if ledger.IsStarted(task) && task.Cell == cell.Name && task.Move == nil {
+			queuedCount++
+		}
+	}
+	for _, object := range objects {
+		if ledger.HasData(object.Content) && !slices.ContainsFunc(object.Replicas, (*ledgerpb.Replica).GetFetching) {
+			unreplacedCount++
+		}
+	}
+	if queuedCount > 0 {
+		blockers = append(blockers, fmt.Sprintf("%d jobs wait for a target cell or for the backplane", queuedCount))
+	}
+	if unreplacedCount > 0 {
+		blockers = append(blockers, fmt.Sprintf("%d copies wait for another holder or for the backplane", unreplacedCount))
+	}
+	return blockers
+}
+
+// ToPublications validates request, and returns the publication of each cell.
+func ToPublications(request *umbrav1.PublishTelemetryRequest) ([]*ledgerpb.Publication, error) {
+	var c Checker
+	c.requireField("valid_until", request.ValidUntil != nil)
+	validUntil := c.ConvertTimestamp("valid_until", request.ValidUntil)
+	if c.CheckCount("cells", len(request.Cells), maxPublishedCells); c.err != nil {
+		return nil, c.err
+	}
+	publications := make([]*ledgerpb.Publication, len(request.Cells))
+	seen := make(map[string]bool, len(request.Cells))
+	for index, cell := range request.Cells {
+		publication := c.convertPublication(cell)
+		if seen[cell.Cell] {
+			c.Fail("cell", "%q appears twice", cell.Cell)
+		}
+		if c.err != nil {
+			return nil, prefixField(fmt.Sprintf("cells[%d].", index), c.err)
+		}
+		seen[cell.Cell] = true
+		publication.Telemetry.PublisherIncarnation, publication.Telemetry.Sequence = request.Incarnation, request.Sequence
+		publication.Telemetry.ValidUntil = validUntil
+		publications[index] = publication
+	}
+	return publications, nil
+}
+
+func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publication {
+	c.CheckName("cell", cell.Cell)
+	c.CheckName("platform", cell.Platform)
+	telemetry := &ledgerpb.Telemetry{
+		PowerLimit:              c.ConvertWatts("power_limit_watts", cell.PowerLimitWatts, MaxCellWatts),
+		HeatLimit:               c.ConvertWatts("heat_limit_watts", cell.HeatLimitWatts, MaxCellWatts),
+		SafetyPower:             c.ConvertWatts("safety_power_watts", cell.SafetyPowerWatts, MaxCellWatts),
+		SafetyHeat:              c.ConvertWatts("safety_heat_watts", cell.SafetyHeatWatts, MaxCellWatts),
+		RatedPower:              c.ConvertWatts("rated_power_watts", cell.RatedPowerWatts, MaxCellWatts),
+		RatedHeat:               c.ConvertWatts("rated_heat_watts", cell.RatedHeatWatts, MaxCellWatts),
+		TransferHeat:            c.ConvertWatts("transfer_heat_watts", cell.TransferHeatWatts, MaxCellWatts),
+		BackplaneBytesPerSecond: c.CheckRange("backplane_bits_per_second", cell.BackplaneBitsPerSecond, maxBackplaneBitsPerSecond) / 8,
+		Degraded:                cell.Degraded,
+		InEclipse:               cell.InEclipse,
+	}
+	publication := &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry}
+	c.CheckCount("forecast", len(cell.Forecast), maxForecastSteps)
+	for index, step := range cell.Forecast {
+		c.requireField("forecast.start", step.Start != nil)
+		converted := &ledgerpb.LimitStep{
+			Start: c.ConvertTimestamp("forecast.start", step.Start),
+			Power: c.ConvertWatts("forecast.power_limit_watts", step.PowerLimitWatts, MaxCellWatts),
+			Heat:  c.ConvertWatts("forecast.heat_limit_watts", step.HeatLimitWatts, MaxCellWatts),
+		}
+		if last := len(publication.Forecast) - 1; last >= 0 && converted.Start <= publication.Forecast[last].Start {
+			if step.Start.AsTime().Before(cell.Forecast[index-1].Start.AsTime()) {
+				c.Fail("forecast", "is not in ascending order of start at index %d", index)
+			}
+			// Of the steps within one millisecond, the last one holds.
+			publication.Forecast = publication.Forecast[:last]
+		}
+		publication.Forecast = append(publication.Forecast, converted)
+	}
+	return publication
+}

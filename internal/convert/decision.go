@@ -1,0 +1,125 @@
+package convert
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+var reasonMessages = map[umbrav1.ReasonCode]string{
+	umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET:          "the task fits the budgets of its cell",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER:     "no eligible cell has enough free power",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT:      "no eligible cell has enough free heat budget",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE:   "too few cells have free storage for the task's state",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY:    "no eligible cell has enough free memory",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH: "the backplane lacks the bandwidth for the task's transfers",
+	umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS: "every eligible cell holds its maximum number of tasks",
+	umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY:  "the task is too large for any eligible cell",
+	umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE:   "the task cannot finish by its deadline",
+	umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL:       "no connected cell may run the task",
+	umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:         "the task would exceed the tenant's quota",
+	umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED:      "the task exceeds the approval threshold",
+	umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED:        "an approver denied the task",
+	umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED:       "nobody approved the task in time for its deadline",
+	umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED:          "the cell's limit fell",
+	umbrav1.ReasonCode_REASON_CODE_PREEMPTED:              "a task with a stronger claim took the reservation",
+	umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED:         "the task's cell is draining or failing",
+	umbrav1.ReasonCode_REASON_CODE_CELL_LOST:              "the task's cell was lost, and the job resumes from its last checkpoint",
+	umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED:     "the job ended early, and resumes from its last checkpoint",
+	umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED:   "the job needs more time than was reserved",
+	umbrav1.ReasonCode_REASON_CODE_REBALANCED:             "capacity changed, and the task has a new plan",
+	umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:       "an operator has paused admission",
+}
+
+// ToAPIDecision converts decision, which may be nil, and writes its reason's message.
+func ToAPIDecision(decision *ledgerpb.Decision) *umbrav1.Decision {
+	if decision == nil {
+		return nil
+	}
+	converted := &umbrav1.Decision{
+		Version:   decision.Version,
+		Outcome:   decision.Outcome,
+		DecidedAt: ToTimestamp(decision.DecidedAt),
+		Cell:      decision.Cell,
+		Reason: &umbrav1.Reason{
+			Code:      decision.Reason,
+			Message:   describeReason(decision),
+			Resource:  decision.Resource,
+			Requested: convertQuantity(decision.Resource, decision.Requested),
+			Available: convertQuantity(decision.Resource, decision.Available),
+		},
+	}
+	if decision.WindowStart != 0 || decision.WindowEnd != 0 {
+		converted.Window = &umbrav1.Window{Start: ToTimestamp(decision.WindowStart), End: ToTimestamp(decision.WindowEnd), Reserved: decision.WindowReserved}
+	}
+	for _, change := range decision.Changes {
+		// Each kind is in milliwatts or milliseconds.
+		converted.Changes = append(converted.Changes, &umbrav1.Change{
+			Kind: change.Kind, Requested: float64(change.Requested) / 1000, Granted: float64(change.Granted) / 1000,
+		})
+	}
+	if decision.SuggestedPower != 0 || decision.SuggestedDeadline != 0 {
+		converted.Suggestion = &umbrav1.Suggestion{PowerWatts: toWatts(decision.SuggestedPower), Deadline: ToTimestamp(decision.SuggestedDeadline)}
+	}
+	return converted
+}
+
+func describeReason(decision *ledgerpb.Decision) string {
+	cause := reasonMessages[decision.Reason]
+	if decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED && decision.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		return cause
+	}
+	if decision.Resource != umbrav1.Resource_RESOURCE_UNSPECIFIED {
+		cause += " (" + formatQuantity(decision.Resource, decision.Requested) + " requested, " + formatQuantity(decision.Resource, decision.Available) + " available)"
+	}
+	clauses := []string{cause}
+	switch isDeferred := decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED; {
+	case isDeferred && decision.WindowReserved:
+		clauses = append(clauses, "a window is reserved from "+formatTime(decision.WindowStart))
+	case isDeferred:
+		clauses = append(clauses, "the task is waitlisted, and its window is an estimate")
+	}
+	if decision.SuggestedPower != 0 {
+		clauses = append(clauses, "it would fit at "+formatQuantity(umbrav1.Resource_RESOURCE_POWER, decision.SuggestedPower))
+	}
+	if decision.SuggestedDeadline != 0 {
+		// Rounding up keeps the printed deadline sufficient.
+		clauses = append(clauses, "it would fit with the deadline "+formatTime(decision.SuggestedDeadline+999))
+	}
+	return strings.Join(clauses, "; ")
+}
+
+// findUnit returns the API's unit for resource, and the number of ledger units in it.
+func findUnit(resource umbrav1.Resource) (symbol string, scale float64) {
+	switch resource {
+	case umbrav1.Resource_RESOURCE_POWER, umbrav1.Resource_RESOURCE_HEAT:
+		return "W", 1e3
+	case umbrav1.Resource_RESOURCE_TIME:
+		return "s", 1e3
+	case umbrav1.Resource_RESOURCE_ENERGY:
+		return "Ws", 1e6
+	case umbrav1.Resource_RESOURCE_BANDWIDTH:
+		return "bytes/s", 1
+	case umbrav1.Resource_RESOURCE_JOB_SLOTS:
+		return "tasks", 1
+	default:
+		return "bytes", 1
+	}
+}
+
+func convertQuantity(resource umbrav1.Resource, quantity int64) float64 {
+	_, scale := findUnit(resource)
+	return float64(quantity) / scale
+}
+
+func formatQuantity(resource umbrav1.Resource, quantity int64) string {
+	symbol, scale := findUnit(resource)
+	return strconv.FormatFloat(float64(quantity)/scale, 'f', -1, 64) + " " + symbol
+}
+
+func formatTime(unixMilliseconds int64) string {
+	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+}

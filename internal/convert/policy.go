@@ -1,0 +1,92 @@
+package convert
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	maxQuotaWatts     = 1e12
+	maxQuotaWattHours = 1e9
+	maxWeight         = 1_000_000
+	maxQuotaTasks     = 1 << 40
+	maxQuotaBytes     = 1 << 60
+	maxRetention      = 10 * MaxDuration
+	minPolicyDuration = time.Second
+)
+
+// ConvertQuota converts quota, which may be nil. Errors name the fields of field.
+func (c *Checker) ConvertQuota(field, tenant string, quota *umbrav1.Quota) *ledgerpb.Quota {
+	return &ledgerpb.Quota{
+		Tenant:        tenant,
+		RunningPower:  c.ConvertWatts(field+".running_power_watts", quota.GetRunningPowerWatts(), maxQuotaWatts),
+		ReservedWork:  c.scaleQuantity(field+".reserved_energy_watt_hours", quota.GetReservedEnergyWattHours(), maxQuotaWattHours, microjoulesPerWattHour),
+		CriticalPower: c.ConvertWatts(field+".critical_power_watts", quota.GetCriticalPowerWatts(), maxQuotaWatts),
+		Weight:        c.CheckRange(field+".weight", quota.GetWeight(), maxWeight),
+		LiveTasks:     c.CheckRange(field+".live_tasks", quota.GetLiveTasks(), maxQuotaTasks),
+		StorageBytes:  c.CheckRange(field+".storage_bytes", quota.GetStorageBytes(), maxQuotaBytes),
+	}
+}
+
+// ToAPIQuota converts quota, which may be nil.
+func ToAPIQuota(quota *ledgerpb.Quota) *umbrav1.Quota {
+	return &umbrav1.Quota{
+		RunningPowerWatts:       toWatts(quota.GetRunningPower()),
+		ReservedEnergyWattHours: float64(quota.GetReservedWork()) / microjoulesPerWattHour,
+		CriticalPowerWatts:      toWatts(quota.GetCriticalPower()),
+		Weight:                  quota.GetWeight(),
+		LiveTasks:               quota.GetLiveTasks(),
+		StorageBytes:            quota.GetStorageBytes(),
+	}
+}
+
+// MergePolicy returns current with the fields that update sets.
+func MergePolicy(current *ledgerpb.Policy, update *umbrav1.Policy) (*ledgerpb.Policy, error) {
+	var c Checker
+	if c.requireField("policy", update != nil); update == nil {
+		return nil, c.err
+	}
+	merged := proto.CloneOf(current)
+	if update.ApprovalThresholdWatts != nil {
+		merged.ApprovalThreshold = c.ConvertWatts("policy.approval_threshold_watts", *update.ApprovalThresholdWatts, maxRequestWatts)
+	}
+	if update.AdmissionPaused != nil {
+		merged.AdmissionPaused = *update.AdmissionPaused
+	}
+	if update.DefaultQuota != nil {
+		merged.DefaultQuota = c.ConvertQuota("policy.default_quota", "", update.DefaultQuota)
+	}
+	c.mergeDuration("policy.task_retention", update.TaskRetention, &merged.TaskRetention)
+	c.mergeDuration("policy.object_retention", update.ObjectRetention, &merged.ObjectRetention)
+	c.mergeDuration("policy.cell_timeout", update.CellTimeout, &merged.CellTimeout)
+	c.mergeDuration("policy.platform_timeout", update.PlatformTimeout, &merged.PlatformTimeout)
+	return merged, c.err
+}
+
+func (c *Checker) mergeDuration(field string, duration *durationpb.Duration, destination *int64) {
+	if duration == nil {
+		return
+	}
+	*destination = c.ConvertDuration(field, duration, maxRetention)
+	if *destination != 0 && *destination < minPolicyDuration.Milliseconds() {
+		c.Fail(field, "is %s, expected at least %s, or 0s for the default", duration.AsDuration(), minPolicyDuration)
+	}
+}
+
+// ToAPIPolicy converts policy.
+func ToAPIPolicy(policy *ledgerpb.Policy) *umbrav1.Policy {
+	return &umbrav1.Policy{
+		ApprovalThresholdWatts: new(toWatts(policy.ApprovalThreshold)),
+		AdmissionPaused:        new(policy.AdmissionPaused),
+		TaskRetention:          toDuration(policy.TaskRetention),
+		ObjectRetention:        toDuration(policy.ObjectRetention),
+		CellTimeout:            toDuration(policy.CellTimeout),
+		PlatformTimeout:        toDuration(policy.PlatformTimeout),
+		DefaultQuota:           ToAPIQuota(policy.DefaultQuota),
+	}
+}

@@ -1,0 +1,138 @@
+package convert
+
+import (
+	"encoding/hex"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+const maxFilterRequestIDs = 1000
+
+// ToAPITask returns task as it is at the ledger time now.
+func ToAPITask(task *ledgerpb.Task, now int64) *umbrav1.Task {
+	converted := ToAPITaskWithoutSpec(task, now)
+	converted.Spec = ToAPISpec(task.Spec)
+	return converted
+}
+
+// ToAPITaskWithoutSpec is ToAPITask for a caller that has just sent the spec.
+func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
+	now = max(now, task.Decision.GetDecidedAt())
+	converted := &umbrav1.Task{
+		Tenant:             task.Tenant,
+		RequestId:          task.RequestId,
+		State:              ComputeState(task, now),
+		Cell:               task.Cell,
+		Epoch:              task.Epoch,
+		Decision:           ToAPIDecision(task.Decision),
+		Revision:           task.Revision,
+		SubmittedAt:        ToTimestamp(task.SubmittedAt),
+		StartedAt:          ToTimestamp(task.StartedAt),
+		FinishedAt:         ToTimestamp(task.FinishedAt),
+		Reservation:        ToAPISegments(task.Reservation),
+		Checkpoint:         toAPICheckpoint(task.Checkpoint),
+		CheckpointInterval: toDuration(task.CheckpointInterval),
+		MoveCount:          task.MoveCount,
+		FailedAttempts:     task.FailedAttempts,
+		ExitCode:           task.ExitCode,
+		Failure:            task.Failure,
+		EnergyWattHours:    (float64(ledger.EstimateWorkDone(task, now)) + float64(task.DiscardedWork)) / microjoulesPerWattHour,
+		TransferredBytes:   task.TransferredBytes,
+	}
+	if move := task.Move; move != nil {
+		converted.Move = &umbrav1.Move{
+			Attempt: move.Attempt, TargetCell: move.Target,
+			StartedAt: ToTimestamp(move.StartedAt), Reservation: ToAPISegments(move.Reservation),
+		}
+	}
+	return converted
+}
+
+// ComputeState returns the state of task at now. Agents throttle and suspend by
+// the reservation without a commit, so the state of a started task depends on the time.
+func ComputeState(task *ledgerpb.Task, now int64) umbrav1.TaskState {
+	switch {
+	case !ledger.IsStarted(task):
+		return umbrav1.TaskState(slices.Index(statusByState[:], task.Status))
+	case task.Move != nil:
+		return umbrav1.TaskState_TASK_STATE_MOVING
+	case ledger.FindSegment(task.Reservation, now).GetPower() > 0:
+		return umbrav1.TaskState_TASK_STATE_RUNNING
+	default:
+		return umbrav1.TaskState_TASK_STATE_SUSPENDED
+	}
+}
+
+var statusByState = [...]ledgerpb.Status{
+	umbrav1.TaskState_TASK_STATE_PENDING:   ledgerpb.Status_STATUS_PENDING,
+	umbrav1.TaskState_TASK_STATE_RUNNING:   ledgerpb.Status_STATUS_STARTED,
+	umbrav1.TaskState_TASK_STATE_SUSPENDED: ledgerpb.Status_STATUS_STARTED,
+	umbrav1.TaskState_TASK_STATE_MOVING:    ledgerpb.Status_STATUS_STARTED,
+	umbrav1.TaskState_TASK_STATE_SUCCEEDED: ledgerpb.Status_STATUS_SUCCEEDED,
+	umbrav1.TaskState_TASK_STATE_FAILED:    ledgerpb.Status_STATUS_FAILED,
+	umbrav1.TaskState_TASK_STATE_CANCELLED: ledgerpb.Status_STATUS_CANCELLED,
+	umbrav1.TaskState_TASK_STATE_REJECTED:  ledgerpb.Status_STATUS_REJECTED,
+}
+
+// ToAPISegments converts a reservation.
+func ToAPISegments(segments []*ledgerpb.Segment) []*umbrav1.Segment {
+	converted := make([]*umbrav1.Segment, len(segments))
+	for index, segment := range segments {
+		converted[index] = &umbrav1.Segment{
+			Start: ToTimestamp(segment.Start), End: ToTimestamp(segment.End),
+			PowerWatts: toWatts(segment.Power), HeatWatts: toWatts(segment.Heat),
+		}
+	}
+	return converted
+}
+
+func toAPICheckpoint(checkpoint *ledgerpb.Checkpoint) *umbrav1.Checkpoint {
+	if checkpoint == nil {
+		return nil
+	}
+	return &umbrav1.Checkpoint{
+		Epoch:       checkpoint.Content.GetEpoch(),
+		Sequence:    checkpoint.Content.GetSequence(),
+		CommittedAt: ToTimestamp(checkpoint.CommittedAt),
+		SizeBytes:   checkpoint.Content.GetStateBytes(),
+		StateDigest: hex.EncodeToString(checkpoint.Content.GetStateTree()),
+		Holders:     checkpoint.Holders,
+		OutputCount: checkpoint.OutputCount,
+		NewOutputs:  checkpoint.NewOutputs,
+	}
+}
+
+// ToStoreFilter validates filter, which may be nil, and restricts it to tenant
+// unless that is empty. The result selects by status, so the caller applies
+// MatchesStates to what it selects.
+func ToStoreFilter(filter *umbrav1.TaskFilter, tenant string) (*storepb.TaskFilter, error) {
+	var c Checker
+	converted := &storepb.TaskFilter{
+		Tenant: tenant, Outcomes: filter.GetOutcomes(), Cell: filter.GetCell(),
+		Labels: c.checkLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
+	}
+	c.CheckLength("filter.cell", converted.Cell, MaxIdentifierBytes)
+	c.CheckCount("filter.outcomes", len(converted.Outcomes), maxListEntries)
+	c.CheckCount("filter.states", len(filter.GetStates()), maxListEntries)
+	c.CheckCount("filter.request_ids", len(converted.RequestIds), maxFilterRequestIDs)
+	for _, requestID := range converted.RequestIds {
+		c.CheckIdentifier("filter.request_ids", requestID)
+	}
+	for _, state := range filter.GetStates() {
+		if state <= 0 || int(state) >= len(statusByState) {
+			c.Fail("filter.states", "has the unknown state %d", state)
+		} else if !slices.Contains(converted.Statuses, statusByState[state]) {
+			converted.Statuses = append(converted.Statuses, statusByState[state])
+		}
+	}
+	return converted, c.err
+}
+
+// MatchesStates reports whether filter's states, if it has any, include that of task.
+func MatchesStates(filter *umbrav1.TaskFilter, task *umbrav1.Task) bool {
+	return len(filter.GetStates()) == 0 || slices.Contains(filter.States, task.State)
+}

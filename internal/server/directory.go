@@ -1,0 +1,203 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// Shard 0 orders the changes to the directory, and each server works from a
+// copy on its own disk, so routing and authentication outlive shard 0. A copy
+// only moves to higher revisions. The server that commits a change pushes it to
+// the others; one that missed the push polls shard 0, or a peer if shard 0 is down.
+const (
+	directoryKey = "directory/content"
+	// directoryRevisionKey is small enough to poll.
+	directoryRevisionKey     = "directory/revision"
+	directoryRefreshInterval = 500 * time.Millisecond
+)
+
+// view is a revision of the directory with the tables that routing derives from it. It is immutable.
+type view struct {
+	directory.Directory
+	shardCount uint32
+	// populatedShards lists the shards that have a platform.
+	populatedShards []uint32
+}
+
+func newView(source directory.Directory) *view {
+	derived := &view{Directory: source, shardCount: source.CountReadyShards()}
+	for shard, platformCount := range source.CountPlatforms() {
+		if platformCount > 0 {
+			derived.populatedShards = append(derived.populatedShards, uint32(shard))
+		}
+	}
+	return derived
+}
+
+func (s *Server) loadView() *view { return s.currentView.Load() }
+
+func (s *Server) listReplicas(shard uint32) []string {
+	if shards := s.loadView().Shards; int(shard) < len(shards) {
+		return shards[shard].Replicas
+	}
+	return nil
+}
+
+// adoptDirectory replaces this server's copy if offered, which may be nil, is newer.
+func (s *Server) adoptDirectory(offered *directorypb.Directory) {
+	s.adoptionMutex.Lock()
+	defer s.adoptionMutex.Unlock()
+	adopted := directory.Directory{Directory: offered}
+	if offered.GetRevision() <= s.loadView().Revision {
+		return
+	}
+	if err := adopted.Validate(); err != nil {
+		s.logger.Error("directory refused", "revision", offered.Revision, "error", err)
+		return
+	}
+	// A revocation takes effect even if the disk fails; a restart then fetches it again.
+	if err := adopted.Save(s.config.CredentialsDirectory); err != nil {
+		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
+	}
+	s.currentView.Store(newView(adopted))
+	s.peers.closeRemoved(s.loadView())
+}
+
+// readSetting returns a setting of shard 0. One that does not exist has revision 0.
+func (s *Server) readSetting(ctx context.Context, key string) (*ledgerpb.Setting, error) {
+	settings, err := s.listSettings(ctx, key)
+	if len(settings) > 0 && settings[0].Key == key {
+		return settings[0], nil
+	}
+	return &ledgerpb.Setting{Key: key}, err
+}
+
+func (s *Server) listSettings(ctx context.Context, prefix string) ([]*ledgerpb.Setting, error) {
+	result, err := s.query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: prefix}})
+	return result.GetSettings(), err
+}
+
+// putSettings writes settings atomically. It fails with codes.Aborted if one is not at its Revision.
+func (s *Server) putSettings(ctx context.Context, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) error {
+	_, err := s.execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
+	return err
+}
+
+// updateSetting replaces a setting with what edit makes of its value, retrying
+// after a conflict. edit must be idempotent, because a write that a failover
+// repeats conflicts with itself.
+func (s *Server) updateSetting(ctx context.Context, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
+	for {
+		setting, err := s.readSetting(ctx, key)
+		if err != nil {
+			return err
+		}
+		value, err := edit(setting.Value)
+		if err != nil || slices.Equal(value, setting.Value) {
+			return err
+		}
+		if err := s.putSettings(ctx, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
+			return err
+		}
+	}
+}
+
+// readDirectory brings this server's copy up to date with shard 0, and returns
+// the revision of the settings that hold it.
+func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err error) {
+	marker, err := s.readSetting(ctx, directoryRevisionKey)
+	if revision, _ := strconv.ParseUint(string(marker.Value), 10, 64); err != nil || revision <= s.loadView().Revision {
+		return marker.Revision, err
+	}
+	setting, err := s.readSetting(ctx, directoryKey)
+	if err != nil {
+		return 0, err
+	}
+	stored := &directorypb.Directory{}
+	if err := proto.Unmarshal(setting.Value, stored); err != nil {
+		return 0, status.Errorf(codes.Internal, "decode the directory: %v", err)
+	}
+	s.adoptDirectory(stored)
+	return setting.Revision, nil
+}
+
+// updateDirectory commits what edit makes of the current directory, whose
+// Revision it sees already incremented. edit must be idempotent, as for updateSetting.
+func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*view, error) {
+	if err := s.commitDirectory(ctx, audit, edit); err != nil {
+		return nil, err
+	}
+	s.pushDirectory(ctx)
+	return s.loadView(), nil
+}
+
+// pushDirectory gives this server's copy to every server that answers in time.
+func (s *Server) pushDirectory(ctx context.Context) {
+	current := s.loadView()
+	offer := &serverpb.DirectoryOffer{Revision: current.Revision, Directory: current.Directory.Directory}
+	callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
+		return control.ExchangeDirectory(ctx, offer)
+	})
+}
+
+func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) error {
+	for {
+		settingRevision, err := s.readDirectory(ctx)
+		if err != nil {
+			return err
+		}
+		base := s.loadView().Directory
+		edited := base.Edit()
+		if err := edit(edited); err != nil {
+			return err
+		}
+		if edited.HasSameContent(base) {
+			return nil
+		}
+		if err := edited.Validate(); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		content, err := proto.Marshal(edited.Directory)
+		if err != nil {
+			return err
+		}
+		err = s.putSettings(ctx, audit,
+			&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
+			&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, edited.Revision, 10), Revision: settingRevision})
+		if err == nil {
+			s.adoptDirectory(edited.Directory)
+		}
+		if status.Code(err) != codes.Aborted {
+			return err
+		}
+	}
+}
+
+func (s *Server) refreshDirectory(ctx context.Context) {
+	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if _, err := s.readDirectory(readCtx); err == nil {
+		return
+	}
+	exchangeCtx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	current := s.loadView()
+	// A failure changes nothing, and the next refresh asks another server.
+	offer, _ := callServer(s, current.Servers[rand.IntN(len(current.Servers))].Name, func(control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
+		return control.ExchangeDirectory(exchangeCtx, &serverpb.DirectoryOffer{Revision: current.Revision})
+	})
+	s.adoptDirectory(offer.GetDirectory())
+}

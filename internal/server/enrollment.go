@@ -1,0 +1,213 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/x509"
+	"net"
+	"regexp"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+const (
+	// joinKeyPrefix precedes a join token's ID. The value is unusedJoinToken, and then the key that redeemed it.
+	joinKeyPrefix       = "join/"
+	unusedJoinToken     = "unused"
+	defaultJoinLifetime = time.Hour
+	maxJoinLifetime     = 30 * 24 * time.Hour
+	maxHosts            = 32
+)
+
+var (
+	certificateRoles = map[umbrav1.NodeRole]pki.Role{
+		umbrav1.NodeRole_NODE_ROLE_SERVER: pki.RoleServer, umbrav1.NodeRole_NODE_ROLE_AGENT: pki.RoleAgent, umbrav1.NodeRole_NODE_ROLE_HARDWARE: pki.RoleHardware,
+	}
+	hostPattern = regexp.MustCompile(`^[A-Za-z0-9:._-]{1,253}$`)
+)
+
+func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.CreateJoinTokenRequest) (*umbrav1.CreateJoinTokenResponse, error) {
+	current := s.loadView()
+	var checker convert.Checker
+	lifetime := time.Duration(checker.ConvertDuration("lifetime", request.Lifetime, maxJoinLifetime)) * time.Millisecond
+	join := describeJoin(&checker, current.Directory, request)
+	if checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	claims := auth.NewClaims(auth.RoleJoin, join.Identity.String(), "", s.readLedgerTime(), cmp.Or(lifetime, defaultJoinLifetime))
+	claims.Join = join
+	token, err := auth.SignToken(current.DeriveTokenKey(), claims)
+	if err != nil {
+		return nil, err
+	}
+	err = s.updateSetting(ctx, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func([]byte) ([]byte, error) {
+		return []byte(unusedJoinToken), nil
+	})
+	return &umbrav1.CreateJoinTokenResponse{Token: token, Id: claims.ID, ExpiresAt: timestamppb.New(claims.ExpiresAt.Time)}, err
+}
+
+func describeJoin(checker *convert.Checker, current directory.Directory, request *umbrav1.CreateJoinTokenRequest) *auth.Join {
+	join := &auth.Join{
+		Identity: pki.Identity{Role: certificateRoles[request.Role], Name: request.Name, Cells: request.Cells},
+		Address:  request.Address, Hosts: request.Hosts,
+		ServerAddresses: current.ListServerAddresses(), AuthoritiesPEM: current.JoinAuthoritiesPEM(),
+	}
+	if join.Identity.Role == pki.RoleAgent && len(request.Cells) == 0 {
+		join.Identity.Cells = []string{request.Name}
+	}
+	if err := join.Identity.Validate(); err != nil {
+		checker.Fail("node", "is invalid: %v", err)
+	}
+	if join.Identity.Role == pki.RoleServer {
+		if err := admitServer(current.Edit(), request.Name, request.Address); err != nil {
+			checker.Fail("server", "is invalid: %v", err)
+		}
+		host, _, _ := net.SplitHostPort(request.Address)
+		join.Hosts = append([]string{host}, request.Hosts...)
+	} else if request.Address != "" || join.Identity.Role == pki.RoleAgent && len(request.Hosts) > 0 {
+		checker.Fail("address", "is only for a server, and hosts are not for an agent")
+	}
+	checker.CheckCount("hosts", len(join.Hosts), maxHosts)
+	for _, host := range join.Hosts {
+		if !hostPattern.MatchString(host) {
+			checker.Fail("hosts", "has %.100q, expected a DNS name or an IP address", host)
+		}
+	}
+	return join
+}
+
+// admitServer adds a server, unless it is there already: it lost its credentials, or repeats its call.
+func admitServer(edited directory.Directory, name, address string) error {
+	if known := edited.FindServer(name); known != nil && known.Address == address {
+		return nil
+	}
+	return edited.AddServer(name, address)
+}
+
+func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.RevokeNodeRequest) (*umbrav1.RevokeNodeResponse, error) {
+	identity := pki.Identity{Role: certificateRoles[request.Role], Name: request.Name}
+	var checker convert.Checker
+	if identity.Role != pki.RoleAgent && identity.Role != pki.RoleHardware {
+		checker.Fail("role", "must be agent or hardware; RemoveServer revokes a server")
+	}
+	if checker.CheckName("name", request.Name); checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(identity.String()), func(edited directory.Directory) error {
+		edited.RevokedNodes[identity.String()] = edited.Revision
+		return nil
+	})
+	return &umbrav1.RevokeNodeResponse{}, err
+}
+
+type enrollService struct {
+	enrollpb.UnimplementedEnrollServiceServer
+	*Server
+}
+
+func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest) (*enrollpb.Grant, error) {
+	origin := getCaller(ctx)
+	join := origin.claims.Join
+	if _, err := pki.ParsePublicKey(request.PublicKey); err != nil {
+		return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
+	}
+	err := s.updateSetting(ctx, origin.newAuditRecord(join.Identity.String()), joinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
+		if string(value) != unusedJoinToken && !bytes.Equal(value, request.PublicKey) {
+			return nil, status.Errorf(codes.FailedPrecondition, "join token %s was already used", origin.claims.ID)
+		}
+		return request.PublicKey, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	// For an agent this only reads the directory, whose revision must follow any earlier revocation.
+	err = s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
+		if join.Identity.Role != pki.RoleServer {
+			return nil
+		}
+		if err := admitServer(edited, join.Identity.Name, join.Address); err != nil {
+			return status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	current := s.loadView()
+	grant := newGrant(current)
+	if join.Identity.Role == pki.RoleServer {
+		grant.Directory = current.Directory.Directory
+		s.pushDirectory(ctx)
+	}
+	grant.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
+	return grant, err
+}
+
+func newGrant(current *view) *enrollpb.Grant {
+	return &enrollpb.Grant{AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(), TokenPublicKey: current.DeriveTokenPublicKey()}
+}
+
+// Renew first reads the directory from shard 0: a stale copy could turn a rotation back, or outlive a revocation.
+func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewRequest) (*enrollpb.Grant, error) {
+	if _, err := s.readDirectory(ctx); err != nil {
+		return nil, err
+	}
+	current, origin, certificate := s.loadView(), getCaller(ctx), getCallerCertificate(ctx)
+	if err := s.checkValidity(origin); err != nil {
+		return nil, err
+	}
+	isSigned, err := current.HasSigned(certificate)
+	if err != nil {
+		return nil, err
+	}
+	grant := newGrant(current)
+	s.renewals.record(*origin.node, current, isSigned && request.AuthoritiesPem == grant.AuthoritiesPem)
+	if !isSigned || pki.IsRenewalDue(certificate, s.readLedgerTime()) {
+		if grant.CertificatePem, err = current.IssueCertificate(*origin.node, pki.ListHosts(certificate), request.PublicKey); err != nil {
+			return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
+		}
+	}
+	return grant, nil
+}
+
+// getCallerCertificate returns the certificate of a caller that is a node.
+func getCallerCertificate(ctx context.Context) *x509.Certificate {
+	origin, _ := peer.FromContext(ctx)
+	return origin.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]
+}
+
+// renewOwnCredentials does for this server, from its own directory, what Renew does for other nodes.
+func (s *Server) renewOwnCredentials(context.Context) {
+	current := s.loadView()
+	if err := s.updateOwnBundle(current); err != nil {
+		s.logger.Error("credentials not renewed", "error", err)
+		return
+	}
+	s.renewals.record(s.credentials.Identity(), current, true)
+}
+
+func (s *Server) updateOwnBundle(current *view) error {
+	identity, certificate, bundle := s.credentials.Identity(), s.credentials.Certificate(), s.credentials.Bundle()
+	isSigned, err := current.HasSigned(certificate)
+	isCurrent := isSigned && !pki.IsRenewalDue(certificate, s.readLedgerTime()) && bundle.AuthoritiesPEM == current.JoinAuthoritiesPEM()
+	if err != nil || isCurrent || current.IsRevoked(identity) {
+		return err
+	}
+	if bundle, err = current.IssueBundle(identity, pki.ListHosts(certificate)); err != nil {
+		return err
+	}
+	return s.credentials.Update(bundle)
+}

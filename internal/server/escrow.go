@@ -1,0 +1,274 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// A tenant's quota is escrowed: each shard enforces a share by itself, and the
+// shares sum to the total, which a setting of shard 0 holds. The leader of shard
+// 0 moves unused share to the shards where tasks wait. It lowers shares first,
+// reads again what each shard holds, and only then raises the others, so a
+// failure between the steps leaves quota unused, never exceeded.
+const (
+	quotaKeyPrefix = "quota/"
+	policyInterval = time.Second
+	// tenantsPerRound bounds the reads of one round of rebalancing.
+	tenantsPerRound = 32
+	// maxAmount is the value at which sums of quota amounts saturate.
+	maxAmount = math.MaxInt64 / 2
+)
+
+// account is a tenant's position on one shard. held and waiting use a Quota's fields as amounts.
+type account struct {
+	share         *ledgerpb.Quota
+	held, waiting *ledgerpb.Quota
+	usage         *storepb.Usage
+}
+
+// listDimensions returns the fields of quota that are divided among shards.
+func listDimensions(quota *ledgerpb.Quota) [5]*int64 {
+	return [...]*int64{&quota.RunningPower, &quota.ReservedWork, &quota.CriticalPower, &quota.LiveTasks, &quota.StorageBytes}
+}
+
+func addAmounts(total, part *ledgerpb.Quota) {
+	for index, dimension := range listDimensions(total) {
+		*dimension = min(*dimension+min(*listDimensions(part)[index], maxAmount), maxAmount)
+	}
+}
+
+// formatQuotaKey quotes tenant, so that the key is the prefix of no other key.
+func formatQuotaKey(tenant string) string { return quotaKeyPrefix + strconv.Quote(tenant) }
+
+// readTotalQuota returns the tenant's own cluster-wide quota. It is never nil.
+func (s *Server) readTotalQuota(ctx context.Context, tenant string) (*ledgerpb.Quota, error) {
+	setting, err := s.readSetting(ctx, formatQuotaKey(tenant))
+	total := &ledgerpb.Quota{}
+	return total, cmp.Or(err, proto.Unmarshal(setting.Value, total))
+}
+
+func (s *Server) listTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error) {
+	settings, err := s.listSettings(ctx, quotaKeyPrefix)
+	totals := make([]*ledgerpb.Quota, len(settings))
+	for index, setting := range settings {
+		totals[index] = &ledgerpb.Quota{}
+		err = cmp.Or(err, proto.Unmarshal(setting.Value, totals[index]))
+	}
+	return totals, err
+}
+
+func (s *Server) readAccounts(ctx context.Context, tenant string, shardCount uint32) ([]account, error) {
+	accounts := make([]account, shardCount)
+	return accounts, forEachShard(shardCount, func(shard uint32) (err error) {
+		accounts[shard], err = s.readAccount(ctx, tenant, shard)
+		return err
+	})
+}
+
+func (s *Server) readAccount(ctx context.Context, tenant string, shard uint32) (account, error) {
+	read := account{share: &ledgerpb.Quota{}, held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
+	collect := func(page *shardpb.QueryResult) {
+		for _, share := range page.Quotas {
+			read.share = share
+		}
+		for _, usage := range page.Usage {
+			read.usage, read.held.StorageBytes = usage, usage.StorageBytes
+		}
+		for _, task := range page.Tasks {
+			read.addTask(task, page.Time)
+		}
+	}
+	liveTasks := &storepb.TaskFilter{Tenant: tenant, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED}}
+	for _, query := range []*shardpb.Query{
+		{Kind: &shardpb.Query_Quotas{Quotas: tenant}}, {Kind: &shardpb.Query_Usage{Usage: tenant}}, {Kind: &shardpb.Query_Tasks{Tasks: liveTasks}},
+	} {
+		if err := s.queryEveryPage(ctx, shard, query, collect); err != nil {
+			return account{}, err
+		}
+	}
+	return read, nil
+}
+
+func (a *account) addTask(task *ledgerpb.Task, now int64) {
+	held := &ledgerpb.Quota{LiveTasks: 1, ReservedWork: ledger.SumWork(task.Reservation, now, math.MaxInt64)}
+	power := &ledgerpb.Quota{RunningPower: task.Spec.Power}
+	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		power.CriticalPower = task.Spec.Power
+	}
+	switch {
+	case ledger.IsStarted(task):
+		addAmounts(held, power)
+	case len(task.Reservation) == 0:
+		power.ReservedWork = ledger.ComputeTotalWork(task)
+		fallthrough
+	default:
+		addAmounts(a.waiting, power)
+	}
+	addAmounts(a.held, held)
+}
+
+// divideAmount splits total among shards. Each keeps what it holds; waiting
+// amounts are then granted whole, smallest first, so that a quota too small for
+// everything still runs something; and the rest is spread evenly. A share is at
+// least 1, because 0 would select the default.
+func divideAmount(total int64, held, waiting []int64) []int64 {
+	shares, spare := make([]int64, len(held)), total
+	order := make([]int, len(held))
+	for shard := range held {
+		shares[shard] = min(held[shard], spare)
+		spare -= shares[shard]
+		order[shard] = shard
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(waiting[a], waiting[b]) })
+	for _, shard := range order {
+		granted := min(waiting[shard], spare)
+		shares[shard], spare = shares[shard]+granted, spare-granted
+	}
+	for position, shard := range order {
+		granted := spare / int64(len(order)-position)
+		shares[shard], spare = max(1, shares[shard]+granted), spare-granted
+	}
+	return shares
+}
+
+// computeShares returns each shard's share of total. With isRaising false, no
+// share exceeds the present one. With it true, none falls, and they rise only
+// by what no shard holds or may yet take under its present share.
+func computeShares(total *ledgerpb.Quota, accounts []account, isRaising bool) []*ledgerpb.Quota {
+	shares := make([]*ledgerpb.Quota, len(accounts))
+	for shard := range shares {
+		shares[shard] = &ledgerpb.Quota{Tenant: total.Tenant, Weight: total.Weight}
+	}
+	for index, limit := range listDimensions(total) {
+		if *limit == 0 {
+			continue
+		}
+		var present, held, waiting []int64
+		for _, account := range accounts {
+			present, held = append(present, *listDimensions(account.share)[index]), append(held, *listDimensions(account.held)[index])
+			waiting = append(waiting, *listDimensions(account.waiting)[index])
+		}
+		unclaimed := *limit
+		for shard := range accounts {
+			unclaimed = max(0, unclaimed-max(present[shard], held[shard]))
+		}
+		for shard, target := range divideAmount(*limit, held, waiting) {
+			share := min(target, cmp.Or(present[shard], target))
+			if isRaising {
+				claimed := max(present[shard], held[shard])
+				raise := min(max(0, target-claimed), unclaimed)
+				share, unclaimed = max(present[shard], min(target, claimed)+raise), unclaimed-raise
+			}
+			*listDimensions(shares[shard])[index] = share
+		}
+	}
+	return shares
+}
+
+// rebalanceQuota runs both steps on the shards below shardCount. The caller holds policyMutex.
+func (s *Server) rebalanceQuota(ctx context.Context, total *ledgerpb.Quota, shardCount uint32) error {
+	if shardCount == 1 {
+		_, err := s.execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: total}})
+		return err
+	}
+	for _, isRaising := range []bool{false, true} {
+		accounts, err := s.readAccounts(ctx, total.Tenant, shardCount)
+		if err != nil {
+			return err
+		}
+		shares := computeShares(total, accounts, isRaising)
+		if err := forEachShard(shardCount, func(shard uint32) (err error) {
+			if !proto.Equal(shares[shard], accounts[shard].share) {
+				_, err = s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: shares[shard]}})
+			}
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeQuota stores total, and divides it. The caller holds policyMutex.
+func (s *Server) changeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, total *ledgerpb.Quota) error {
+	if err := s.updateSetting(ctx, audit, formatQuotaKey(total.Tenant), func([]byte) ([]byte, error) { return proto.Marshal(total) }); err != nil {
+		return err
+	}
+	return s.rebalanceQuota(ctx, total, s.loadView().shardCount)
+}
+
+// prepareLastShard gives a new shard the policy, and the least share of each
+// quota, which rebalancing then raises. The caller holds policyMutex.
+func (s *Server) prepareLastShard(ctx context.Context) error {
+	if _, err := s.readDirectory(ctx); err != nil {
+		return err
+	}
+	current := s.loadView()
+	if int(current.shardCount) == len(current.Shards) {
+		return nil
+	}
+	totals, err := s.listTotalQuotas(ctx)
+	if err := cmp.Or(err, s.copyPolicy(ctx, current.shardCount+1)); err != nil {
+		return err
+	}
+	var commands []*ledgerpb.Command
+	for _, share := range totals {
+		for _, dimension := range listDimensions(share) {
+			*dimension = min(*dimension, 1)
+		}
+		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: share}})
+	}
+	return s.executeAll(ctx, current.shardCount, commands)
+}
+
+// escrowBalancer visits the tenants that have a quota, in turn.
+type escrowBalancer struct {
+	*Server
+	remaining []*ledgerpb.Quota
+}
+
+// reconcileShards finishes any change that a failure interrupted, and rebalances some quotas.
+func (b *escrowBalancer) reconcileShards(ctx context.Context) {
+	if b.loadView().shardCount == 1 || b.listLedGroups()[0] == nil {
+		return
+	}
+	err := b.runLocked(ctx, func(ctx context.Context) error { return b.copyPolicy(ctx, b.loadView().shardCount) })
+	if err == nil && len(b.remaining) == 0 {
+		b.remaining, err = b.listTotalQuotas(ctx)
+	}
+	for count := 0; err == nil && count < tenantsPerRound && len(b.remaining) > 0; count++ {
+		tenant := b.remaining[0].Tenant
+		b.remaining = b.remaining[1:]
+		err = b.runLocked(ctx, func(ctx context.Context) error {
+			total, err := b.readTotalQuota(ctx, tenant)
+			if err != nil {
+				return err
+			}
+			return b.rebalanceQuota(ctx, total, b.loadView().shardCount)
+		})
+	}
+	if err != nil {
+		b.logger.Debug("policy and quotas not reconciled", "error", err)
+	}
+}
+
+// runLocked holds policyMutex briefly enough that an operator's change still fits in quorumTimeout.
+func (b *escrowBalancer) runLocked(ctx context.Context, step func(context.Context) error) error {
+	b.policyMutex.Lock()
+	defer b.policyMutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout/2)
+	defer cancel()
+	return step(ctx)
+}

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+type fleetService struct {
+	umbrav1.UnimplementedFleetServiceServer
+	*Server
+}
+
+func (s *fleetService) GetCell(ctx context.Context, request *umbrav1.GetCellRequest) (*umbrav1.GetCellResponse, error) {
+	result, shard, err := s.findCell(ctx, request.Cell)
+	if err != nil {
+		return nil, err
+	}
+	cell := convert.SummarizeCell(result.Cells[0], shard, result.Time, true)
+	cell.DrainBlockers = convert.ListDrainBlockers(result.Cells[0].Record, result.Tasks, result.Objects)
+	return &umbrav1.GetCellResponse{Cell: cell}, nil
+}
+
+// findCell asks the shard that the cell's name suggests, and then the others.
+func (s *Server) findCell(ctx context.Context, name string) (*shardpb.QueryResult, uint32, error) {
+	var checker convert.Checker
+	if checker.CheckName("cell", name); checker.Err() != nil {
+		return nil, 0, checker.Err()
+	}
+	current := s.loadView()
+	notFound := status.Errorf(codes.NotFound, "cell %s does not exist", name)
+	for offset := range current.shardCount {
+		shard := (current.Platforms[guessPlatform(name)] + offset) % current.shardCount
+		result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cell{Cell: name}})
+		if len(result.GetCells()) > 0 {
+			return result, shard, nil
+		}
+		if err != nil {
+			notFound = err
+		}
+	}
+	return nil, 0, notFound
+}
+
+func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCellsRequest) (*umbrav1.ListCellsResponse, error) {
+	if request.Platform != "" {
+		return s.listCellsOfPlatform(ctx, request)
+	}
+	cells, nextPageToken, err := mergePages(ctx, s.Server, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, request,
+		func(shard uint32, page *shardpb.QueryResult) (cells []keyed[*umbrav1.Cell]) {
+			for _, summary := range page.Cells {
+				cells = append(cells, keyed[*umbrav1.Cell]{summary.Record.Name, convert.SummarizeCell(summary, shard, page.Time, false)})
+			}
+			return cells
+		})
+	response := &umbrav1.ListCellsResponse{NextPageToken: nextPageToken}
+	for _, cell := range cells {
+		response.Cells = append(response.Cells, cell.item)
+	}
+	return response, err
+}
+
+func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1.ListCellsRequest) (*umbrav1.ListCellsResponse, error) {
+	var checker convert.Checker
+	checker.CheckName("platform", request.Platform)
+	position, pageSize, err := parsePageRequest(request)
+	if err := cmp.Or(checker.Err(), err); err != nil {
+		return nil, err
+	}
+	shard := s.loadView().Platforms[request.Platform]
+	page, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, PageSize: pageSize, PageToken: position.Tokens[shard]})
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.ListCellsResponse{}
+	for _, summary := range page.Cells {
+		response.Cells = append(response.Cells, convert.SummarizeCell(summary, shard, page.Time, false))
+	}
+	position.advance(shard, page)
+	response.NextPageToken, err = position.encode(1)
+	return response, err
+}
+
+func (s *fleetService) DrainCell(ctx context.Context, request *umbrav1.DrainCellRequest) (*umbrav1.DrainCellResponse, error) {
+	return &umbrav1.DrainCellResponse{}, s.setDraining(ctx, request.Cell, true)
+}
+
+func (s *fleetService) RestoreCell(ctx context.Context, request *umbrav1.RestoreCellRequest) (*umbrav1.RestoreCellResponse, error) {
+	return &umbrav1.RestoreCellResponse{}, s.setDraining(ctx, request.Cell, false)
+}
+
+func (s *fleetService) setDraining(ctx context.Context, cell string, draining bool) error {
+	_, shard, err := s.findCell(ctx, cell)
+	if err == nil {
+		_, err = s.execute(ctx, shard, newDrainCommand(ctx, cell, draining))
+	}
+	return err
+}
+
+func newDrainCommand(ctx context.Context, cell string, draining bool) *ledgerpb.Command {
+	return &ledgerpb.Command{Audit: getCaller(ctx).newAuditRecord(cell), Kind: &ledgerpb.Command_Drain{Drain: &ledgerpb.DrainCommand{Cell: cell, Draining: draining}}}
+}

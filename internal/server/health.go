@@ -1,0 +1,91 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+)
+
+// registerPages serves what is not an RPC.
+func (s *Server) registerPages() {
+	s.gateway.Handle("GET /healthz", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") }))
+	s.gateway.Handle("GET /readyz", http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if err := s.checkReadiness(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(writer, "ok")
+	}))
+	s.gateway.Handle("GET /metrics", s.requireRoles(rolePublisher|roleOperator, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
+	s.gateway.Handle("GET /debug/pprof/", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Index)))
+	s.gateway.Handle("GET /debug/pprof/profile", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Profile)))
+	s.gateway.Handle("GET /debug/pprof/trace", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Trace)))
+}
+
+func (s *Server) requireRoles(allowed roleSet, page http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		claims, err := s.verifyBearer(request.Header.Get("Authorization"))
+		if err == nil {
+			err = s.checkValidity(&caller{claims: claims})
+		}
+		switch {
+		case err != nil:
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			http.Error(writer, status.Convert(err).Message(), http.StatusUnauthorized)
+		case tokenRoles[claims.Role]&allowed == 0:
+			http.Error(writer, fmt.Sprintf("the role %s may not read this page", claims.Role), http.StatusForbidden)
+		default:
+			page.ServeHTTP(writer, request)
+		}
+	})
+}
+
+// checkReadiness fails unless this server's replicas have caught up and it
+// reaches the leader of some shard. One shard without a quorum leaves the
+// servers ready, since requests for the other shards still succeed.
+func (s *Server) checkReadiness() error {
+	if s.isDraining.Load() {
+		return errors.New("the server is stopping")
+	}
+	reachesLeader := false
+	for shard := range s.loadView().shardCount {
+		if !s.shardHealth[shard].isAvailable.Load() {
+			continue
+		}
+		reachesLeader = true
+		if replica := s.router.Replica(shard); replica != nil {
+			if standing := replica.Group().Status().Standing; standing != consensus.StandingActive {
+				return fmt.Errorf("the replica of shard %d is %s", shard, standing)
+			}
+		}
+	}
+	if !reachesLeader {
+		return errors.New("no shard has a leader that this server reaches")
+	}
+	return nil
+}
+
+// healthService is the standard gRPC health check. It reports readiness.
+type healthService struct {
+	grpc_health_v1.UnimplementedHealthServer
+	*Server
+}
+
+func (s *healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if _, isKnown := s.gateway.GetServiceInfo()[request.Service]; !isKnown && request.Service != "" {
+		return nil, status.Errorf(codes.NotFound, "service %.100q does not exist", request.Service)
+	}
+	if s.checkReadiness() != nil {
+		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
+}

@@ -1,0 +1,67 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// maxCallsInFlight bounds the memory of tenants' unary calls. Other roles are
+// exempt, so that limits are published and operators get in during an overload.
+const maxCallsInFlight = 32768
+
+var errOverloaded = status.Error(codes.ResourceExhausted, "the server is overloaded; nothing was changed, and the call is safe to retry")
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	startedAt := time.Now()
+	defer func() { s.metrics.recordCall(info.FullMethod, err, time.Since(startedAt)) }()
+	origin, err := s.authorizeCall(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	// A shutdown does not wait for nodes' calls, some of which are long polls.
+	if origin.node == nil {
+		callCount := s.callsInFlight.Add(1)
+		defer s.callsInFlight.Add(-1)
+		if callCount > maxCallsInFlight && origin.role == roleTenant {
+			return nil, errOverloaded
+		}
+	}
+	return handler(context.WithValue(ctx, callerKey{}, origin), request)
+}
+
+func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+	defer func() { s.metrics.recordStream(info.FullMethod, err) }()
+	origin, err := s.authorizeCall(stream.Context(), info.FullMethod)
+	if err != nil {
+		return err
+	}
+	return handler(implementation, &authorizedStream{stream, context.WithValue(stream.Context(), callerKey{}, origin), s, origin})
+}
+
+// authorizedStream passes no message once its caller's credentials have ceased to be valid.
+type authorizedStream struct {
+	grpc.ServerStream
+	ctx    context.Context
+	server *Server
+	origin *caller
+}
+
+func (s *authorizedStream) Context() context.Context { return s.ctx }
+
+func (s *authorizedStream) SendMsg(message any) error {
+	if err := s.server.checkValidity(s.origin); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+func (s *authorizedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return s.server.checkValidity(s.origin)
+}

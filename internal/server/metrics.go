@@ -1,0 +1,145 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// metrics holds the API's counters. No label has a value that a client chooses.
+type metrics struct {
+	registry  *prometheus.Registry
+	failures  *prometheus.CounterVec
+	durations *prometheus.HistogramVec
+	// durationByMethod spares the hot path the hashing and locking of a label lookup.
+	durationByMethod sync.Map
+	answers          [umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL + 1]prometheus.Counter
+}
+
+func newMetrics(s *Server) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry()}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
+	factory := promauto.With(m.registry)
+	m.failures = factory.NewCounterVec(prometheus.CounterOpts{Name: "umbra_api_failures_total", Help: "Calls and streams that ended with an error."}, []string{"method", "code"})
+	m.durations = factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "umbra_api_call_duration_seconds", Help: "Duration of unary calls.",
+		Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5},
+	}, []string{"method"})
+	answers := factory.NewCounterVec(prometheus.CounterOpts{Name: "umbra_api_submissions_total", Help: "Submissions answered with a decision, retries included."}, []string{"outcome"})
+	for outcome := 1; outcome < len(m.answers); outcome++ {
+		m.answers[outcome] = answers.WithLabelValues(formatLabel(umbrav1.Outcome(outcome).String(), "OUTCOME_"))
+	}
+	return m
+}
+
+func formatLabel(enumName, prefix string) string { return strings.ToLower(strings.TrimPrefix(enumName, prefix)) }
+
+func (m *metrics) recordCall(method string, err error, duration time.Duration) {
+	observer, isCached := m.durationByMethod.Load(method)
+	if !isCached {
+		observer, _ = m.durationByMethod.LoadOrStore(method, m.durations.WithLabelValues(method))
+	}
+	observer.(prometheus.Observer).Observe(duration.Seconds())
+	m.recordStream(method, err)
+}
+
+func (m *metrics) recordStream(method string, err error) {
+	if err != nil {
+		m.failures.WithLabelValues(method, status.Code(err).String()).Inc()
+	}
+}
+
+func (m *metrics) recordDecision(decision *ledgerpb.Decision) {
+	if outcome := decision.GetOutcome(); outcome > 0 && int(outcome) < len(m.answers) {
+		m.answers[outcome].Inc()
+	}
+}
+
+// stateCollector reads gauges at each scrape. Only a shard's leader reports the shard's members and cells.
+type stateCollector struct{ *Server }
+
+// Describe describes nothing, which makes this an unchecked collector.
+func (stateCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c stateCollector) Collect(output chan<- prometheus.Metric) {
+	gauges := gaugeWriter{output: output}
+	current := c.loadView()
+	gauges.write("umbra_server_ready", "1 if the server is ready.", countTrue(c.checkReadiness() == nil))
+	gauges.write("umbra_server_directory_revision", "Revision of the server's copy of the directory.", float64(current.Revision))
+	gauges.write("umbra_server_certificate_expiry_timestamp_seconds", "Expiry of the server's certificate.", float64(c.credentials.Certificate().NotAfter.Unix()))
+	gauges.write("umbra_api_calls_in_flight", "Unary calls and submission batches in progress.", float64(c.callsInFlight.Load()))
+	for shard := range current.shardCount {
+		gauges.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_server_shard_available", "1 if the server's last read of the shard succeeded.", countTrue(c.shardHealth[shard].isAvailable.Load()))
+	}
+	for shard, group := range c.listLedGroups() {
+		shardGauges := gauges.withLabel("shard", strconv.Itoa(int(shard)))
+		for _, member := range group.Status().Members {
+			memberGauges := shardGauges.withLabel("replica", member.Name)
+			memberGauges.write("umbra_replica_active", "1 if the replica is a voter that has caught up.", countTrue(!member.Learner && member.Standing == consensus.StandingActive))
+			if member.Standing != consensus.StandingUnknown {
+				memberGauges.write("umbra_replica_clock_trusted", "1 if the replica's clock agrees with a majority.", countTrue(member.ClockTrusted))
+				memberGauges.write("umbra_replica_disk_healthy", "1 if the replica's disk syncs in time.", countTrue(member.DiskHealthy))
+			}
+		}
+		c.collectFleet(shardGauges, shard)
+	}
+}
+
+func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
+	var stateCounts [umbrav1.CellState_CELL_STATE_LOST + 1]float64
+	var alarmCount, staleCount, jobCount, limitWatts, reservedWatts float64
+	if c.queryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
+		for _, summary := range page.Cells {
+			cell := convert.SummarizeCell(summary, shard, page.Time, false)
+			stateCounts[cell.State]++
+			alarmCount, staleCount, jobCount = alarmCount+countTrue(cell.SafetyAlarm), staleCount+countTrue(cell.TelemetryStale), jobCount+float64(cell.JobCount)
+			limitWatts, reservedWatts = limitWatts+cell.PowerLimitWatts, reservedWatts+cell.ReservedPowerWatts
+		}
+	}) != nil {
+		return
+	}
+	for state := 1; state < len(stateCounts); state++ {
+		gauges.withLabel("state", formatLabel(umbrav1.CellState(state).String(), "CELL_STATE_")).write("umbra_fleet_cells", "Cells by state.", stateCounts[state])
+	}
+	gauges.write("umbra_fleet_safety_alarm_cells", "Cells with a limit below the safety share.", alarmCount)
+	gauges.write("umbra_fleet_stale_telemetry_cells", "Cells on the fallback limits.", staleCount)
+	gauges.write("umbra_fleet_jobs", "Started jobs.", jobCount)
+	gauges.write("umbra_fleet_power_limit_watts", "Sum of the cells' power limits.", limitWatts)
+	gauges.write("umbra_fleet_reserved_power_watts", "Sum of the reserved power, safety shares included.", reservedWatts)
+}
+
+type gaugeWriter struct {
+	output chan<- prometheus.Metric
+	labels prometheus.Labels
+}
+
+func (w gaugeWriter) withLabel(name, value string) gaugeWriter {
+	labels := prometheus.Labels{name: value}
+	maps.Copy(labels, w.labels)
+	return gaugeWriter{w.output, labels}
+}
+
+func (w gaugeWriter) write(name, help string, value float64) {
+	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.GaugeValue, value)
+}
+
+func countTrue(condition bool) float64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,149 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// pageRequest is a request message of a paged method.
+type pageRequest interface {
+	GetPageSize() int32
+	GetPageToken() string
+}
+
+// pagePosition is the content of a page token. The zero value is the first page.
+type pagePosition struct {
+	// Tokens holds the token of the next page of each shard that has been started.
+	Tokens map[uint32][]byte `json:"t,omitempty"`
+	// Finished lists the shards that have no further page.
+	Finished []uint32 `json:"f,omitempty"`
+	// LastKey is the key of the last item that mergePages returned.
+	LastKey []byte `json:"k,omitempty"`
+}
+
+func parsePageRequest(request pageRequest) (position pagePosition, pageSize int32, err error) {
+	if request.GetPageSize() < 0 {
+		return position, 0, status.Errorf(codes.InvalidArgument, "page_size is %d, expected 0 to %d", request.GetPageSize(), maxPageSize)
+	}
+	if token := request.GetPageToken(); token != "" {
+		data, err := base64.RawURLEncoding.DecodeString(token)
+		if err != nil || json.Unmarshal(data, &position) != nil {
+			return position, 0, status.Error(codes.InvalidArgument, "page_token is not the next_page_token of an earlier response")
+		}
+	}
+	if position.Tokens == nil {
+		position.Tokens = map[uint32][]byte{}
+	}
+	return position, min(cmp.Or(request.GetPageSize(), defaultPageSize), maxPageSize), nil
+}
+
+// advance moves shard past page.
+func (p *pagePosition) advance(shard uint32, page *shardpb.QueryResult) {
+	if p.Tokens[shard] = page.NextPageToken; len(page.NextPageToken) == 0 {
+		delete(p.Tokens, shard)
+		p.Finished = append(p.Finished, shard)
+	}
+}
+
+// encode returns the page token, which is empty once every shard is finished.
+func (p *pagePosition) encode(shardCount uint32) (string, error) {
+	if len(p.Finished) >= int(shardCount) {
+		return "", nil
+	}
+	data, err := json.Marshal(p)
+	return base64.RawURLEncoding.EncodeToString(data), err
+}
+
+// concatenatePages fills one page from the shards in turn. collect returns the number of items in a shard's page.
+func (s *Server) concatenatePages(ctx context.Context, query *shardpb.Query, request pageRequest, collect func(*shardpb.QueryResult) int) (nextPageToken string, err error) {
+	position, remaining, err := parsePageRequest(request)
+	if err != nil {
+		return "", err
+	}
+	shardCount := s.loadView().shardCount
+	for shard := uint32(0); shard < shardCount && remaining > 0; shard++ {
+		if slices.Contains(position.Finished, shard) {
+			continue
+		}
+		page, err := s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: remaining, PageToken: position.Tokens[shard]})
+		if err != nil {
+			return "", err
+		}
+		remaining -= int32(collect(page))
+		if position.advance(shard, page); len(page.NextPageToken) > 0 {
+			break
+		}
+	}
+	return position.encode(shardCount)
+}
+
+// keyed is an item of a sorted listing.
+type keyed[T any] struct {
+	key  string
+	item T
+}
+
+// mergePages returns one page of a listing that each shard sorts by key. Items
+// with equal keys are adjacent, and on the same page. It reads a page from
+// every shard, and returns the items up to the lowest key beyond which some
+// shard has more. A shard's page that was not used up is read again next time.
+func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, request pageRequest,
+	extract func(shard uint32, page *shardpb.QueryResult) []keyed[T],
+) (merged []keyed[T], nextPageToken string, err error) {
+	position, pageSize, err := parsePageRequest(request)
+	if err != nil {
+		return nil, "", err
+	}
+	shardCount := s.loadView().shardCount
+	pages, items := make([]*shardpb.QueryResult, shardCount), make([][]keyed[T], shardCount)
+	err = forEachShard(shardCount, func(shard uint32) (err error) {
+		if !slices.Contains(position.Finished, shard) {
+			if pages[shard], err = s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: pageSize, PageToken: position.Tokens[shard]}); err == nil {
+				items[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry keyed[T]) bool { return entry.key <= string(position.LastKey) })
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	merged = slices.Concat(items...)
+	slices.SortStableFunc(merged, func(a, b keyed[T]) int { return cmp.Compare(a.key, b.key) })
+	lastKey := string(position.LastKey)
+	if len(merged) > 0 {
+		lastKey = merged[min(len(merged), int(pageSize))-1].key
+	}
+	for shard, page := range pages {
+		if len(page.GetNextPageToken()) > 0 {
+			lastKey = min(lastKey, findLastKey(items[shard], position.LastKey))
+		}
+	}
+	for shard, page := range pages {
+		if page != nil && findLastKey(items[shard], position.LastKey) <= lastKey {
+			position.advance(uint32(shard), page)
+		}
+	}
+	position.LastKey = []byte(lastKey)
+	nextPageToken, err = position.encode(shardCount)
+	return slices.DeleteFunc(merged, func(entry keyed[T]) bool { return entry.key > lastKey }), nextPageToken, err
+}
+
+func findLastKey[T any](items []keyed[T], fallback []byte) string {
+	if len(items) == 0 {
+		return string(fallback)
+	}
+	return items[len(items)-1].key
+}

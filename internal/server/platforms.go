@@ -1,0 +1,175 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// maxPlatforms is ten times the largest supported fleet.
+const maxPlatforms = 40_000
+
+// platformRequest asks assignPlatforms for the shards of platforms.
+type platformRequest struct {
+	platforms []string
+	done      chan error
+}
+
+// locatePlatforms returns a view in which each of platforms has a shard. A
+// platform gets one at its first contact.
+func (s *Server) locatePlatforms(ctx context.Context, platforms []string) (*view, error) {
+	current := s.loadView()
+	if !slices.ContainsFunc(platforms, func(platform string) bool { _, isKnown := current.Platforms[platform]; return !isKnown }) {
+		return current, nil
+	}
+	request := platformRequest{platforms, make(chan error, 1)}
+	for requests := s.platformRequests; ; {
+		select {
+		case requests <- request:
+			requests = nil
+		case err := <-request.done:
+			return s.loadView(), err
+		case <-ctx.Done():
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+// assignPlatforms serves all the waiting platformRequests with one change to
+// the directory, so that a fleet's first start costs a few commits.
+func (s *Server) assignPlatforms() {
+	for {
+		var requests []platformRequest
+		select {
+		case request := <-s.platformRequests:
+			requests = append(requests, request)
+		case <-s.lifetime.Done():
+			return
+		}
+		for isDrained := false; !isDrained; {
+			select {
+			case request := <-s.platformRequests:
+				requests = append(requests, request)
+			default:
+				isDrained = true
+			}
+		}
+		err := s.commitDirectory(s.lifetime, nil, func(edited directory.Directory) error {
+			for _, request := range requests {
+				for _, platform := range request.platforms {
+					if err := addPlatform(edited, platform, nil); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+		for _, request := range requests {
+			request.done <- err
+		}
+		if err == nil {
+			s.pushDirectory(s.lifetime)
+		}
+	}
+}
+
+// addPlatform assigns platform to shard, or if that is nil to the shard with the fewest platforms.
+func addPlatform(edited directory.Directory, platform string, shard *uint32) error {
+	assigned, isKnown := edited.Platforms[platform]
+	switch {
+	case isKnown && shard != nil && *shard != assigned:
+		return status.Errorf(codes.AlreadyExists, "platform %s belongs to shard %d; drain and retire it before adding it to another", platform, assigned)
+	case isKnown:
+	case len(edited.Platforms) >= maxPlatforms:
+		return status.Errorf(codes.FailedPrecondition, "the cluster has the maximum of %d platforms", maxPlatforms)
+	case shard == nil:
+		edited.Platforms[platform] = edited.SelectPlatformShard()
+	case *shard >= edited.CountReadyShards():
+		return status.Errorf(codes.InvalidArgument, "shard is %d, and the cluster has %d shards", *shard, edited.CountReadyShards())
+	default:
+		edited.Platforms[platform] = *shard
+	}
+	return nil
+}
+
+func (s *clusterService) AddPlatform(ctx context.Context, request *umbrav1.AddPlatformRequest) (*umbrav1.AddPlatformResponse, error) {
+	var checker convert.Checker
+	if checker.CheckName("platform", request.Platform); checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	current, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Platform), func(edited directory.Directory) error {
+		return addPlatform(edited, request.Platform, request.Shard)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.AddPlatformResponse{Shard: current.Platforms[request.Platform]}, nil
+}
+
+func (s *clusterService) DrainPlatform(ctx context.Context, request *umbrav1.DrainPlatformRequest) (*umbrav1.DrainPlatformResponse, error) {
+	shard, cells, err := s.listPlatformCells(ctx, request.Platform)
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.DrainPlatformResponse{}
+	var commands []*ledgerpb.Command
+	for _, cell := range cells {
+		command := newDrainCommand(ctx, cell.Record.Name, !request.Restore)
+		if request.Restore {
+			command.Audit.Action = "RestorePlatform"
+		}
+		commands, response.Cells = append(commands, command), append(response.Cells, cell.Record.Name)
+	}
+	return response, s.executeAll(ctx, shard, commands)
+}
+
+func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.RetirePlatformRequest) (*umbrav1.RetirePlatformResponse, error) {
+	shard, cells, err := s.listPlatformCells(ctx, request.Platform)
+	if err != nil {
+		return nil, err
+	}
+	origin := getCaller(ctx)
+	var commands []*ledgerpb.Command
+	for _, cell := range cells {
+		name := cell.Record.Name
+		// A connected agent would register the cell again at once, undrained.
+		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
+			return nil, status.Errorf(codes.FailedPrecondition, "cell %s is connected, with %d jobs and %d copies; drain the platform and stop its agents first", name, cell.JobCount, cell.ObjectCount)
+		}
+		commands = append(commands, &ledgerpb.Command{Audit: origin.newAuditRecord(name), Kind: &ledgerpb.Command_RetireCell{RetireCell: name}})
+	}
+	if err := s.executeAll(ctx, shard, commands); err != nil {
+		return nil, err
+	}
+	_, err = s.updateDirectory(ctx, origin.newAuditRecord(request.Platform), func(edited directory.Directory) error {
+		delete(edited.Platforms, request.Platform)
+		return nil
+	})
+	return &umbrav1.RetirePlatformResponse{}, err
+}
+
+func (s *Server) listPlatformCells(ctx context.Context, platform string) (shard uint32, cells []*shardpb.CellSummary, err error) {
+	var checker convert.Checker
+	if checker.CheckName("platform", platform); checker.Err() != nil {
+		return 0, nil, checker.Err()
+	}
+	if _, err := s.readDirectory(ctx); err != nil {
+		return 0, nil, err
+	}
+	shard, isKnown := s.loadView().Platforms[platform]
+	if !isKnown {
+		return 0, nil, status.Errorf(codes.NotFound, "platform %s does not exist", platform)
+	}
+	err = s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: platform}}, func(page *shardpb.QueryResult) {
+		cells = append(cells, page.Cells...)
+	})
+	return shard, cells, err
+}

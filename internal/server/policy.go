@@ -1,0 +1,122 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// policyService treats the policy of shard 0 as the cluster's. The leader of
+// shard 0 makes every change, and copies the policy to the other shards.
+type policyService struct {
+	umbrav1.UnimplementedPolicyServiceServer
+	*Server
+}
+
+func (s *policyService) GetPolicy(ctx context.Context, _ *umbrav1.GetPolicyRequest) (*umbrav1.GetPolicyResponse, error) {
+	policy, err := s.readPolicy(ctx, 0)
+	return &umbrav1.GetPolicyResponse{Policy: convert.ToAPIPolicy(policy)}, err
+}
+
+func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.UpdatePolicyRequest) (*umbrav1.UpdatePolicyResponse, error) {
+	if _, err := convert.MergePolicy(&ledgerpb.Policy{}, request.Policy); err != nil {
+		return nil, err
+	}
+	audit := getCaller(ctx).newAuditRecord(protojson.MarshalOptions{}.Format(request.Policy))
+	policy, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Policy: request.Policy})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.UpdatePolicyResponse{Policy: convert.ToAPIPolicy(policy)}, nil
+}
+
+// readPolicy never returns a nil policy.
+func (s *Server) readPolicy(ctx context.Context, shard uint32) (*ledgerpb.Policy, error) {
+	result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Policy{Policy: true}})
+	return cmp.Or(result.GetPolicy(), &ledgerpb.Policy{}), err
+}
+
+func (s *Server) requestPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+	leader, err := s.findLeader(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	return callServer(s, leader, func(control serverpb.ControlServiceClient) (*ledgerpb.Policy, error) {
+		return callShard(ctx, 0, func(ctx context.Context) (*ledgerpb.Policy, error) { return control.ChangePolicy(ctx, request) })
+	})
+}
+
+func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+	s.policyMutex.Lock()
+	defer s.policyMutex.Unlock()
+	if s.listLedGroups()[0] == nil {
+		return nil, status.Errorf(codes.Unavailable, "server %s does not lead shard 0", s.name)
+	}
+	switch {
+	case request.Quota != nil:
+		return &ledgerpb.Policy{}, s.changeQuota(ctx, request.Audit, request.Quota)
+	case request.Policy != nil:
+		policy, err := s.readPolicy(ctx, 0)
+		if err != nil {
+			return nil, err
+		}
+		if policy, err = convert.MergePolicy(policy, request.Policy); err != nil {
+			return nil, err
+		}
+		if _, err := s.execute(ctx, 0, &ledgerpb.Command{Audit: request.Audit, Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}); err != nil {
+			return nil, err
+		}
+		return policy, s.copyPolicy(ctx, s.loadView().shardCount)
+	default:
+		return &ledgerpb.Policy{}, s.prepareLastShard(ctx)
+	}
+}
+
+// copyPolicy gives the policy of shard 0 to each shard below shardCount. The caller holds policyMutex.
+func (s *Server) copyPolicy(ctx context.Context, shardCount uint32) error {
+	expected, err := s.readPolicy(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return forEachShard(shardCount, func(shard uint32) error {
+		actual, err := s.readPolicy(ctx, shard)
+		if err == nil && !proto.Equal(actual, expected) {
+			_, err = s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: expected}})
+		}
+		return err
+	})
+}
+
+func (s *policyService) ListAuditEntries(ctx context.Context, request *umbrav1.ListAuditEntriesRequest) (*umbrav1.ListAuditEntriesResponse, error) {
+	var checker convert.Checker
+	since := max(0, checker.ConvertTimestamp("since", request.Since))
+	if checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	entries, nextPageToken, err := mergePages(ctx, s.Server, &shardpb.Query{Kind: &shardpb.Query_Audit{Audit: since}}, request,
+		func(shard uint32, page *shardpb.QueryResult) (entries []keyed[*umbrav1.AuditEntry]) {
+			for _, entry := range page.Audit {
+				entries = append(entries, keyed[*umbrav1.AuditEntry]{fmt.Sprintf("%016x%04x%016x", entry.Time, shard, entry.Sequence), &umbrav1.AuditEntry{
+					Time: convert.ToTimestamp(entry.Time), Shard: shard, Sequence: entry.Sequence,
+					Actor: entry.Record.GetActor(), Action: entry.Record.GetAction(), Target: entry.Record.GetTarget(),
+				}})
+			}
+			return entries
+		})
+	response := &umbrav1.ListAuditEntriesResponse{NextPageToken: nextPageToken}
+	for _, entry := range entries {
+		response.Entries = append(response.Entries, entry.item)
+	}
+	return response, err
+}

@@ -1,0 +1,140 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// renewalLog remembers each node's last renewal check. It is not stored: a
+// restart only delays a rotation until the nodes' next checks. The zero value is valid.
+type renewalLog struct {
+	mutex  sync.Mutex
+	byNode map[string]*serverpb.Renewal
+}
+
+// record notes a check. isCurrent means that the node's credentials agree with current.
+func (l *renewalLog) record(node pki.Identity, current *view, isCurrent bool) {
+	renewal := &serverpb.Renewal{Node: node.String(), Cells: node.Cells}
+	if isCurrent {
+		renewal.CurrentAtRevision = current.Revision
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.byNode == nil {
+		l.byNode = map[string]*serverpb.Renewal{}
+	}
+	l.byNode[renewal.Node] = renewal
+}
+
+func (l *renewalLog) list() []*serverpb.Renewal {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Values(l.byNode))
+}
+
+// findRotationStep returns the last completed step of a rotation in progress.
+func findRotationStep(current directory.Directory) umbrav1.RotationStep {
+	switch {
+	case len(current.Authorities) == 1:
+		return umbrav1.RotationStep_ROTATION_STEP_UNSPECIFIED
+	case current.SigningAuthority == 0:
+		return umbrav1.RotationStep_ROTATION_STEP_TRUST
+	default:
+		return umbrav1.RotationStep_ROTATION_STEP_SIGN
+	}
+}
+
+// RotateAuthority refuses a step that would lock out a node that has not completed the one before.
+func (s *clusterService) RotateAuthority(ctx context.Context, request *umbrav1.RotateAuthorityRequest) (*umbrav1.RotateAuthorityResponse, error) {
+	step := request.Step
+	if step < umbrav1.RotationStep_ROTATION_STEP_TRUST || step > umbrav1.RotationStep_ROTATION_STEP_FINISH {
+		return nil, status.Error(codes.InvalidArgument, "step must be trust, sign or finish")
+	}
+	current, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(step.String()), func(edited directory.Directory) error {
+		completed := findRotationStep(edited)
+		if completed == step%umbrav1.RotationStep_ROTATION_STEP_FINISH {
+			return nil
+		}
+		if completed != step-1 {
+			return status.Errorf(codes.FailedPrecondition, "step is %s, and the next step is %s", step, completed+1)
+		}
+		if step != umbrav1.RotationStep_ROTATION_STEP_TRUST && !request.Force {
+			if err := s.checkNodesAreCurrent(ctx, edited); err != nil {
+				return err
+			}
+		}
+		return applyRotationStep(edited, step)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.RotateAuthorityResponse{AuthoritiesPem: current.JoinAuthoritiesPEM()}, nil
+}
+
+func applyRotationStep(edited directory.Directory, step umbrav1.RotationStep) error {
+	edited.AuthorityRevision = edited.Revision
+	switch step {
+	case umbrav1.RotationStep_ROTATION_STEP_TRUST:
+		authority, err := directory.GenerateAuthority()
+		edited.Authorities = append(edited.Authorities, authority)
+		return err
+	case umbrav1.RotationStep_ROTATION_STEP_SIGN:
+		edited.SigningAuthority = 1
+	default:
+		edited.Authorities, edited.SigningAuthority = edited.Authorities[1:], 0
+	}
+	return nil
+}
+
+// checkNodesAreCurrent fails unless every server, every cell that has had an
+// agent, and every other node seen so far has followed the last change of authorities.
+func (s *Server) checkNodesAreCurrent(ctx context.Context, current directory.Directory) error {
+	isCurrent := map[string]bool{}
+	for _, server := range current.Servers {
+		isCurrent[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = false
+	}
+	for shard := range current.CountReadyShards() {
+		if err := s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
+			for _, cell := range page.Cells {
+				if cell.Record.Agent != nil {
+					isCurrent["cell/"+cell.Record.Name] = false
+				}
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+		return control.GetStatus(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true})
+	}) {
+		for _, renewal := range answer.response.GetRenewals() {
+			hasFollowed := renewal.CurrentAtRevision >= current.AuthorityRevision
+			if _, isRevoked := current.RevokedNodes[renewal.Node]; len(renewal.Cells) == 0 && (hasFollowed || !isRevoked) {
+				isCurrent[renewal.Node] = isCurrent[renewal.Node] || hasFollowed
+			}
+			for _, cell := range renewal.Cells {
+				if hasFollowed {
+					isCurrent["cell/"+cell] = true
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(isCurrent, func(_ string, hasFollowed bool) bool { return hasFollowed })
+	if lagging := slices.Sorted(maps.Keys(isCurrent)); len(lagging) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "%d nodes have not completed the previous step, among them %s; nodes check once a minute",
+			len(lagging), strings.Join(lagging[:min(len(lagging), 5)], ", "))
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package server
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+const (
+	probeInterval = 250 * time.Millisecond
+	// maxPressure is the pressure of a shard that starts no new task at once.
+	maxPressure = 1 << 16
+	// pressureWindow is the number of decisions that a shard's pressure averages.
+	pressureWindow = 32
+	// overflowMargin is the least difference in pressure that is worth a second commit.
+	overflowMargin = maxPressure / 16
+)
+
+// shardHealth is what this server has observed of a shard.
+type shardHealth struct {
+	isProbing atomic.Bool
+	// isAvailable is the result of the last probe.
+	isAvailable atomic.Bool
+	// pressure is a moving average of the first decisions that did not start
+	// their task, scaled to maxPressure. It needs no reports between shards.
+	// Each probe lowers it a little, so that an avoided shard is tried again.
+	pressure atomic.Int64
+}
+
+func (h *shardHealth) recordDecision(decision *ledgerpb.Decision) {
+	if decision.GetVersion() != 1 || decision.Outcome == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
+		return
+	}
+	if ledger.IsAccepting(decision.Outcome) {
+		h.recordSample(0)
+	} else {
+		h.recordSample(maxPressure)
+	}
+}
+
+// recordSample may lose a concurrent update, which an estimate tolerates.
+func (h *shardHealth) recordSample(sample int64) {
+	pressure := h.pressure.Load()
+	if step := (sample - pressure) / pressureWindow; step != 0 {
+		h.pressure.Store(pressure + step)
+	}
+}
+
+// probeShards reads each shard's clock. A shard that does not answer delays no other.
+func (s *Server) probeShards(ctx context.Context) {
+	for shard := range s.loadView().shardCount {
+		health := &s.shardHealth[shard]
+		if !health.isProbing.CompareAndSwap(false, true) {
+			continue
+		}
+		s.loops.Go(func() {
+			defer health.isProbing.Store(false)
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			result, err := s.query(ctx, shard, &shardpb.Query{})
+			if health.isAvailable.Store(err == nil); err == nil {
+				s.recordLedgerTime(result.Time)
+				health.pressure.Add(-health.pressure.Load() / 64)
+			}
+		})
+	}
+}
+
+// routeSubmission returns the home shard of submit, and sets the shard to which
+// the home forwards it or may overflow it. A stale view can only cost a worse
+// placement: the home commits one pointer, and every retry follows that one.
+func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand) (home uint32) {
+	home = current.FindHomeShard(submit.Tenant, submit.RequestId)
+	if current.shardCount == 1 {
+		return home
+	}
+	eligible := current.listEligibleShards(submit.Spec)
+	if len(eligible) == 0 {
+		return home
+	}
+	other, isAvailable := s.selectShard(eligible)
+	if !slices.Contains(eligible, home) {
+		submit.ForwardTo = &other
+	} else if isAvailable && s.shardHealth[other].pressure.Load()+overflowMargin <= s.shardHealth[home].pressure.Load() {
+		submit.OverflowTo = &other
+	}
+	return home
+}
+
+// selectShard returns the less pressed of two available shards drawn at random,
+// which keeps the servers from all choosing the same one. If none is
+// available, it returns the first and false.
+func (s *Server) selectShard(shards []uint32) (selected uint32, isAvailable bool) {
+	selected = shards[0]
+	for range 2 {
+		start := rand.IntN(len(shards))
+		for offset := range shards {
+			shard := shards[(start+offset)%len(shards)]
+			if health := &s.shardHealth[shard]; health.isAvailable.Load() {
+				if !isAvailable || health.pressure.Load() < s.shardHealth[selected].pressure.Load() {
+					selected, isAvailable = shard, true
+				}
+				break
+			}
+		}
+	}
+	return selected, isAvailable
+}
+
+// listEligibleShards returns the shards that own a cell that spec prefers, or
+// else a platform that it allows. The result must not be modified.
+func (v *view) listEligibleShards(spec *ledgerpb.Spec) []uint32 {
+	var shards []uint32
+	for _, cell := range spec.Cells {
+		platform := guessPlatform(cell)
+		if shard, isKnown := v.Platforms[platform]; isKnown && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, platform)) {
+			shards = append(shards, shard)
+		}
+	}
+	if len(shards) > 0 {
+		return shards
+	}
+	if len(spec.Platforms) == 0 {
+		return v.populatedShards
+	}
+	for _, platform := range spec.Platforms {
+		if shard, isKnown := v.Platforms[platform]; isKnown {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+// guessPlatform returns "p3" for "p3-c7". Cells need not follow that convention, so the result is only a hint.
+func guessPlatform(cell string) string { return cell[:max(0, strings.LastIndexByte(cell, '-'))] }
+
+func isPointer(task *ledgerpb.Task) bool { return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED }
+
+// executeOnTask runs command on the shard that owns the task, following the home's pointer.
+func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, command *ledgerpb.Command) (*ledgerpb.Result, error) {
+	result, err := s.execute(ctx, s.loadView().FindHomeShard(key.Tenant, key.RequestId), command)
+	if isPointer(result.GetTask()) {
+		return s.execute(ctx, result.Task.OwnerShard, command)
+	}
+	return result, err
+}
+
+// queryTask runs query on the shard that owns the task, and returns that shard. The result has the task.
+func (s *Server) queryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
+	shard := s.loadView().FindHomeShard(key.Tenant, key.RequestId)
+	result, err := s.query(ctx, shard, query)
+	if tasks := result.GetTasks(); len(tasks) > 0 && isPointer(tasks[0]) {
+		shard = tasks[0].OwnerShard
+		result, err = s.query(ctx, shard, query)
+	}
+	if err == nil && len(result.Tasks) == 0 {
+		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
+	}
+	return result, shard, err
+}

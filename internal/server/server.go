@@ -1,0 +1,288 @@
+// Package server is the `umbra server` process: it hosts replicas, and serves
+// the API on top of a [router.Router].
+//
+// Each service has a file. A handler validates its request with package
+// convert, picks shards from the cached directory, and runs commands and
+// queries through the router. access.go decides who may call what.
+package server
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/gateway"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/router"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+)
+
+const (
+	// shutdownStepTimeout bounds each step of a graceful shutdown.
+	shutdownStepTimeout = 2 * time.Second
+	// flushDelay lets the last responses leave before the connections close.
+	flushDelay = 50 * time.Millisecond
+)
+
+// Config configures a Server.
+type Config struct {
+	// CredentialsDirectory holds the server's identity and its copy of the directory.
+	CredentialsDirectory string
+	DataDirectory        string
+	// ListenAddress defaults to the server's address in the directory.
+	ListenAddress string
+	// Listener, if set, replaces ListenAddress.
+	Listener net.Listener
+	// Injector, if set, injects faults into connections, the clock and the disk.
+	Injector *fault.Injector
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Server is a running server.
+type Server struct {
+	config      Config
+	name        string
+	logger      *slog.Logger
+	startedAt   time.Time
+	fs          vfs.FS
+	dataLock    io.Closer
+	credentials *pki.Credentials
+	verifier    *auth.Verifier
+	listener    net.Listener
+	host        *consensus.Host
+	router      *router.Router
+	gateway     *gateway.Gateway
+	metrics     *metrics
+	peers       peerConnections
+	renewals    renewalLog
+	shardHealth [directory.MaxShards]shardHealth
+	// ledgerClockOffset is the ledger's time less the milliseconds since startedAt.
+	ledgerClockOffset atomic.Int64
+
+	currentView atomic.Pointer[view]
+	// adoptionMutex orders the replacements of currentView and of the credentials.
+	adoptionMutex sync.Mutex
+	// policyMutex orders the writes of policies and quota shares, which the leader of shard 0 makes.
+	policyMutex sync.Mutex
+	// platformRequests queues the platforms that wait for a shard.
+	platformRequests chan platformRequest
+
+	callsInFlight atomic.Int64
+	isDraining    atomic.Bool
+	// lifetime ends the background loops, for which Close waits.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	loops       sync.WaitGroup
+}
+
+// Start opens the server's replicas and begins to serve.
+func Start(config Config) (*Server, error) {
+	s, err := open(config)
+	if err != nil {
+		return nil, err
+	}
+	s.gateway = gateway.New(gateway.Config{
+		Credentials:       s.credentials,
+		UnaryInterceptor:  s.interceptUnary,
+		StreamInterceptor: s.interceptStream,
+		ServeRaw:          s.acceptRaftConnection,
+		Logger:            s.logger,
+	})
+	s.registerServices()
+	s.registerPages()
+	if err = s.openReplicas(); err == nil && s.listener == nil {
+		s.listener, err = net.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	s.loops.Go(func() { s.gateway.Serve(config.Injector.WrapListener(s.listener)) })
+	s.loops.Go(s.assignPlatforms)
+	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
+	s.startLoop(probeInterval, s.probeShards)
+	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
+	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
+	s.startLoop(policyInterval, (&escrowBalancer{Server: s}).reconcileShards)
+	s.logger.Info("server started", "address", s.listener.Addr().String(), "shards", s.router.ListShards())
+	return s, nil
+}
+
+// open returns a server that has its data directory locked, and neither replicas nor a gateway.
+func open(config Config) (*Server, error) {
+	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity := credentials.Identity()
+	if identity.Role != pki.RoleServer {
+		return nil, fmt.Errorf("%s holds the credentials of %s, expected those of a server", config.CredentialsDirectory, identity)
+	}
+	stored, err := directory.Load(config.CredentialsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if stored.FindServer(identity.Name) == nil {
+		return nil, fmt.Errorf("server %s was removed from the cluster; join it again with empty directories", identity.Name)
+	}
+	dataLock, err := lockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		config: config, name: identity.Name, credentials: credentials, dataLock: dataLock, listener: config.Listener,
+		logger:           cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
+		startedAt:        time.Now(),
+		fs:               config.Injector.WrapFS(vfs.Default),
+		verifier:         auth.NewVerifier(stored.DeriveTokenPublicKey()),
+		platformRequests: make(chan platformRequest),
+	}
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.ledgerClockOffset.Store(config.Injector.Now().UnixMilli())
+	s.currentView.Store(newView(stored))
+	s.metrics = newMetrics(s)
+	s.host = consensus.NewHost(consensus.HostConfig{
+		Name: s.name, Dial: s.dialRaftConnection, FS: s.fs, WallClock: config.Injector.Now, Logger: s.logger,
+	})
+	s.router = router.New(router.Config{
+		Name:           s.name,
+		Dial:           s.dialPeer,
+		ListReplicas:   s.listReplicas,
+		FindAddress:    func(name string) string { return s.loadView().FindServer(name).GetAddress() },
+		AuthorizeAgent: s.authorizeAgent,
+		Metrics:        s.metrics.registry,
+		Logger:         s.logger,
+	})
+	return s, nil
+}
+
+func lockDataDirectory(path string) (io.Closer, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", path, err)
+	}
+	return lock, nil
+}
+
+func (s *Server) registerServices() {
+	umbrav1.RegisterTaskServiceServer(s.gateway, &taskService{Server: s})
+	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{Server: s})
+	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{Server: s})
+	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{Server: s})
+	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{Server: s})
+	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{Server: s})
+	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{Server: s})
+	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{Server: s})
+	serverpb.RegisterControlServiceServer(s.gateway, &controlService{Server: s})
+	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{Server: s})
+	s.router.RegisterPeerService(s.gateway)
+	s.router.RegisterAgentService(s.gateway)
+	reflection.Register(s.gateway)
+}
+
+// startLoop calls step at once, and then interval after each return, until the server closes.
+func (s *Server) startLoop(interval time.Duration, step func(context.Context)) {
+	s.loops.Go(func() {
+		for step(s.lifetime); sleep(s.lifetime, interval); {
+			step(s.lifetime)
+		}
+	})
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Shutdown stops the server so that no request fails: it hands over the shards
+// that it leads, turns clients to other servers, and finishes the calls in progress.
+func (s *Server) Shutdown() error {
+	s.isDraining.Store(true)
+	s.handOverLeadership()
+	s.gateway.Drain()
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownStepTimeout)
+	defer cancel()
+	for sleep(ctx, flushDelay) && s.callsInFlight.Load() > 0 {
+	}
+	time.Sleep(flushDelay)
+	return s.Close()
+}
+
+// Close stops the server at once.
+func (s *Server) Close() error {
+	s.endLifetime()
+	if s.listener != nil {
+		s.listener.Close()
+	}
+	if s.gateway != nil {
+		s.gateway.Close()
+	}
+	s.loops.Wait()
+	return errors.Join(s.router.Close(), s.host.Close(), s.peers.close(), s.dataLock.Close())
+}
+
+func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn, error) {
+	peer := s.loadView().FindServer(name)
+	if peer == nil {
+		return nil, fmt.Errorf("server %s is not in the directory", name)
+	}
+	tcpConnection, err := s.config.Injector.DialContext(ctx, "tcp", peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	config := s.credentials.NewClientConfig(s.expectServer(name))
+	config.NextProtos = []string{gateway.RawProtocol}
+	connection := tls.Client(tcpConnection, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		tcpConnection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (s *Server) acceptRaftConnection(connection *tls.Conn) {
+	identity, _ := pki.GetPeerIdentity(connection.ConnectionState())
+	if s.expectServer(identity.Name)(identity) != nil {
+		connection.Close()
+		return
+	}
+	s.host.Accept(identity.Name, connection)
+}
+
+// expectServer accepts the named server unless its certificate is revoked.
+func (s *Server) expectServer(name string) pki.Verifier {
+	return func(identity pki.Identity) error {
+		if s.loadView().IsRevoked(identity) {
+			return fmt.Errorf("the certificate of %s is revoked", identity)
+		}
+		return pki.ExpectServer(name)(identity)
+	}
+}

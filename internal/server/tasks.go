@@ -1,0 +1,164 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// taskService continues in submit.go and watch.go.
+type taskService struct {
+	umbrav1.UnimplementedTaskServiceServer
+	*Server
+}
+
+// PlanTask asks the least pressed eligible shard, since a plan has no request ID and so no home.
+func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskRequest) (*umbrav1.PlanTaskResponse, error) {
+	tenant, err := getCaller(ctx).resolveTenant(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	spec, err := convert.ToLedgerSpec(request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	var shard uint32
+	if eligible := s.loadView().listEligibleShards(spec); len(eligible) > 0 {
+		shard, _ = s.selectShard(eligible)
+	}
+	result, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.PlanTaskResponse{Decision: convertOutlook(result.Task), Reservation: convert.ToAPISegments(result.Task.Reservation)}, nil
+}
+
+// convertOutlook converts a decision that was never committed, and so has no version.
+func convertOutlook(task *ledgerpb.Task) *umbrav1.Decision {
+	outlook := convert.ToAPIDecision(task.Decision)
+	outlook.Version = 0
+	return outlook
+}
+
+func (s *taskService) GetTask(ctx context.Context, request *umbrav1.GetTaskRequest) (*umbrav1.GetTaskResponse, error) {
+	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	result, _, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.GetTaskResponse{Task: convert.ToAPITask(result.Tasks[0], result.Time)}, nil
+}
+
+func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainTaskRequest) (*umbrav1.ExplainTaskResponse, error) {
+	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	committed, shard, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.ExplainTaskResponse{Task: convert.ToAPITask(committed.Tasks[0], committed.Time), Outlook: convertOutlook(committed.Tasks[0])}
+	if ledger.IsFinished(committed.Tasks[0]) {
+		return response, nil
+	}
+	prospective, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: key}})
+	if err != nil {
+		return nil, err
+	}
+	response.Outlook = convertOutlook(prospective.Task)
+	return response, nil
+}
+
+func (s *taskService) CancelTask(ctx context.Context, request *umbrav1.CancelTaskRequest) (*umbrav1.CancelTaskResponse, error) {
+	origin := getCaller(ctx)
+	key, err := origin.resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.executeOnTask(ctx, key, &ledgerpb.Command{Audit: origin.newAuditRecord(describeTask(key)), Kind: &ledgerpb.Command_Cancel{Cancel: key}})
+	if err != nil {
+		return nil, err
+	}
+	return &umbrav1.CancelTaskResponse{Task: convert.ToAPITask(result.Task, s.readLedgerTime().UnixMilli())}, nil
+}
+
+func (s *taskService) ApproveTask(ctx context.Context, request *umbrav1.ApproveTaskRequest) (*umbrav1.ApproveTaskResponse, error) {
+	origin := getCaller(ctx)
+	key, err := origin.resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	audit := origin.newAuditRecord(describeTask(key))
+	if !request.Approved {
+		audit.Action = "DenyTask"
+	}
+	result, err := s.executeOnTask(ctx, key, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: key, Approved: request.Approved}}})
+	if err != nil && !hasVerdict(result.GetTask(), request.Approved) {
+		return nil, err
+	}
+	return &umbrav1.ApproveTaskResponse{Task: convert.ToAPITask(result.Task, s.readLedgerTime().UnixMilli())}, nil
+}
+
+// hasVerdict reports whether task, which may be nil, already has this verdict.
+// A retry then succeeds, although its first attempt may have finished the task.
+func hasVerdict(task *ledgerpb.Task, approved bool) bool {
+	if approved {
+		return task.GetApproved()
+	}
+	return task.GetDecision().GetReason() == umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED
+}
+
+func describeTask(key *ledgerpb.TaskKey) string { return fmt.Sprintf("%q/%q", key.Tenant, key.RequestId) }
+
+func (s *taskService) ListDecisions(ctx context.Context, request *umbrav1.ListDecisionsRequest) (*umbrav1.ListDecisionsResponse, error) {
+	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)
+	if err != nil {
+		return nil, err
+	}
+	result, _, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Decisions{Decisions: key}})
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.ListDecisionsResponse{}
+	for _, decision := range result.Decisions {
+		response.Decisions = append(response.Decisions, convert.ToAPIDecision(decision))
+	}
+	return response, nil
+}
+
+func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksRequest) (*umbrav1.ListTasksResponse, error) {
+	filter, err := resolveFilter(ctx, request.Filter)
+	if err != nil {
+		return nil, err
+	}
+	response := &umbrav1.ListTasksResponse{}
+	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
+	response.NextPageToken, err = s.concatenatePages(ctx, query, request, func(page *shardpb.QueryResult) int {
+		for _, task := range page.Tasks {
+			response.Tasks = append(response.Tasks, convert.ToAPITask(task, page.Time))
+		}
+		return len(page.Tasks)
+	})
+	response.Tasks = slices.DeleteFunc(response.Tasks, func(task *umbrav1.Task) bool { return !convert.MatchesStates(request.Filter, task) })
+	return response, err
+}
+
+// resolveFilter restricts filter to the tasks that the caller may see.
+func resolveFilter(ctx context.Context, filter *umbrav1.TaskFilter) (*storepb.TaskFilter, error) {
+	tenant, err := getCaller(ctx).restrictTenant("filter.tenant", filter.GetTenant())
+	if err != nil {
+		return nil, err
+	}
+	return convert.ToStoreFilter(filter, tenant)
+}

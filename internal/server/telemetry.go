@@ -1,0 +1,60 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// publicationsPerCommand bounds the time for which one command holds a shard's planner.
+const publicationsPerCommand = 64
+
+type telemetryService struct {
+	umbrav1.UnimplementedTelemetryServiceServer
+	*Server
+}
+
+// PublishTelemetry commits on every shard that answers, so a shard without a quorum delays no other's cut.
+func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav1.PublishTelemetryRequest) (*umbrav1.PublishTelemetryResponse, error) {
+	publications, err := convert.ToPublications(request)
+	if err != nil {
+		return nil, err
+	}
+	// A new platform needs shard 0, for which the known ones must not wait.
+	newcomers, knownErr := s.publishToKnownPlatforms(ctx, s.loadView(), publications)
+	if len(newcomers) == 0 {
+		return &umbrav1.PublishTelemetryResponse{}, knownErr
+	}
+	platforms := make([]string, len(newcomers))
+	for index, publication := range newcomers {
+		platforms[index] = publication.Platform
+	}
+	current, err := s.locatePlatforms(ctx, slices.Compact(platforms))
+	if err == nil {
+		_, err = s.publishToKnownPlatforms(ctx, current, newcomers)
+	}
+	return &umbrav1.PublishTelemetryResponse{}, cmp.Or(knownErr, err)
+}
+
+// publishToKnownPlatforms returns the publications whose platform has no shard in current.
+func (s *Server) publishToKnownPlatforms(ctx context.Context, current *view, publications []*ledgerpb.Publication) (unknown []*ledgerpb.Publication, err error) {
+	byShard := make([][]*ledgerpb.Publication, current.shardCount)
+	for _, publication := range publications {
+		if shard, isKnown := current.Platforms[publication.Platform]; isKnown {
+			byShard[shard] = append(byShard[shard], publication)
+		} else {
+			unknown = append(unknown, publication)
+		}
+	}
+	return unknown, forEachShard(current.shardCount, func(shard uint32) error {
+		var commands []*ledgerpb.Command
+		for chunk := range slices.Chunk(byShard[shard], publicationsPerCommand) {
+			commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: chunk}}})
+		}
+		return s.executeAll(ctx, shard, commands)
+	})
+}

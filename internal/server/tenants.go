@@ -1,0 +1,112 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+const joulesPerWattHour = 3600
+
+type tenantService struct {
+	umbrav1.UnimplementedTenantServiceServer
+	*Server
+}
+
+func (s *tenantService) SetQuota(ctx context.Context, request *umbrav1.SetQuotaRequest) (*umbrav1.SetQuotaResponse, error) {
+	var checker convert.Checker
+	checker.CheckIdentifier("tenant", request.Tenant)
+	quota := checker.ConvertQuota("quota", request.Tenant, request.Quota)
+	if checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("%q %s", request.Tenant, protojson.MarshalOptions{}.Format(convert.ToAPIQuota(quota))))
+	_, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Quota: quota})
+	return &umbrav1.SetQuotaResponse{}, err
+}
+
+func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenantRequest) (*umbrav1.GetTenantResponse, error) {
+	tenant, err := getCaller(ctx).resolveTenant(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	own, ownErr := s.readTotalQuota(ctx, tenant)
+	policy, policyErr := s.readPolicy(ctx, 0)
+	accounts, accountErr := s.readAccounts(ctx, tenant, s.loadView().shardCount)
+	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
+		return nil, err
+	}
+	quota := cmp.Or(proto.CloneOf(policy.DefaultQuota), &ledgerpb.Quota{})
+	for _, dimension := range listDimensions(quota) {
+		// The default quota applies on each shard.
+		*dimension = min(*dimension, maxAmount/int64(len(accounts))) * int64(len(accounts))
+	}
+	proto.Merge(quota, own)
+	held, usage := &ledgerpb.Quota{}, &umbrav1.Usage{Tenant: tenant}
+	for _, account := range accounts {
+		addAmounts(held, account.held)
+		addUsage(usage, account.usage)
+	}
+	limit, load := convert.ToAPIQuota(quota), convert.ToAPIQuota(held)
+	return &umbrav1.GetTenantResponse{
+		Tenant: tenant, Quota: limit, Usage: usage,
+		Load: &umbrav1.Load{
+			RunningPowerWatts: &load.RunningPowerWatts, ReservedEnergyWattHours: &load.ReservedEnergyWattHours,
+			CriticalPowerWatts: &load.CriticalPowerWatts, LiveTasks: &load.LiveTasks, StorageBytes: &load.StorageBytes,
+		},
+		Remaining: &umbrav1.Load{
+			RunningPowerWatts:       computeRemaining(limit.RunningPowerWatts, load.RunningPowerWatts),
+			ReservedEnergyWattHours: computeRemaining(limit.ReservedEnergyWattHours, load.ReservedEnergyWattHours),
+			CriticalPowerWatts:      computeRemaining(limit.CriticalPowerWatts, load.CriticalPowerWatts),
+			LiveTasks:               computeRemaining(limit.LiveTasks, load.LiveTasks),
+			StorageBytes:            computeRemaining(limit.StorageBytes, load.StorageBytes),
+		},
+	}, nil
+}
+
+// computeRemaining returns nil if no limit is set.
+func computeRemaining[T int64 | float64](limit, load T) *T {
+	if limit == 0 {
+		return nil
+	}
+	return new(max(0, limit-load))
+}
+
+func (s *tenantService) ListUsage(ctx context.Context, request *umbrav1.ListUsageRequest) (*umbrav1.ListUsageResponse, error) {
+	parts, nextPageToken, err := mergePages(ctx, s.Server, &shardpb.Query{Kind: &shardpb.Query_Usage{}}, request,
+		func(_ uint32, page *shardpb.QueryResult) (parts []keyed[*storepb.Usage]) {
+			for _, usage := range page.Usage {
+				parts = append(parts, keyed[*storepb.Usage]{usage.Tenant, usage})
+			}
+			return parts
+		})
+	response := &umbrav1.ListUsageResponse{NextPageToken: nextPageToken}
+	for index, part := range parts {
+		if index == 0 || part.key != parts[index-1].key {
+			response.Usage = append(response.Usage, &umbrav1.Usage{Tenant: part.key})
+		}
+		addUsage(response.Usage[len(response.Usage)-1], part.item)
+	}
+	return response, err
+}
+
+// addUsage adds one shard's part, which may be nil, to total.
+func addUsage(total *umbrav1.Usage, part *storepb.Usage) {
+	total.SucceededTasks += part.GetSucceededTasks()
+	total.FailedTasks += part.GetFailedTasks()
+	total.CancelledTasks += part.GetCancelledTasks()
+	total.RejectedTasks += part.GetRejectedTasks()
+	total.EnergyWattHours += part.GetEnergyJoules() / joulesPerWattHour
+	total.TransferredBytes += part.GetTransferredBytes()
+	total.StorageBytes += part.GetStorageBytes()
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"regexp"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+)
+
+const (
+	// tokenKeyPrefix precedes a token's ID. The value is its TokenInfo.
+	tokenKeyPrefix = "token/"
+	// tokenIDAlphabet lists the first characters of an ID, each of which is one page of ListTokens.
+	tokenIDAlphabet  = "234567abcdefghijklmnopqrstuvwxyz"
+	maxTokenLifetime = 10 * convert.MaxDuration
+	maxRevokedTokens = 100_000
+)
+
+var (
+	tokenIDPattern = regexp.MustCompile(`^[` + tokenIDAlphabet + `]{16}$`)
+	apiRoles       = map[auth.Role]umbrav1.Role{
+		auth.RoleTenant: umbrav1.Role_ROLE_TENANT, auth.RoleApprover: umbrav1.Role_ROLE_APPROVER,
+		auth.RolePublisher: umbrav1.Role_ROLE_PUBLISHER, auth.RoleOperator: umbrav1.Role_ROLE_OPERATOR,
+	}
+)
+
+type tokenService struct {
+	umbrav1.UnimplementedTokenServiceServer
+	*Server
+}
+
+func describeToken(claims *auth.Claims) *umbrav1.TokenInfo {
+	info := &umbrav1.TokenInfo{Id: claims.ID, Role: apiRoles[claims.Role], Name: claims.Subject, Tenant: claims.Tenant, CreatedAt: timestamppb.New(claims.IssuedAt.Time)}
+	if claims.ExpiresAt != nil {
+		info.ExpiresAt = timestamppb.New(claims.ExpiresAt.Time)
+	}
+	return info
+}
+
+func (s *tokenService) GetIdentity(ctx context.Context, _ *umbrav1.GetIdentityRequest) (*umbrav1.GetIdentityResponse, error) {
+	return &umbrav1.GetIdentityResponse{Info: describeToken(getCaller(ctx).claims)}, nil
+}
+
+func (s *tokenService) CreateToken(ctx context.Context, request *umbrav1.CreateTokenRequest) (*umbrav1.CreateTokenResponse, error) {
+	var checker convert.Checker
+	var role auth.Role
+	for candidate, apiRole := range apiRoles {
+		if apiRole == request.Role {
+			role = candidate
+		}
+	}
+	switch {
+	case role == "":
+		checker.Fail("role", "must be tenant, approver, publisher or operator")
+	case role == auth.RoleTenant:
+		checker.CheckIdentifier("tenant", request.Tenant)
+	case request.Tenant != "":
+		checker.Fail("tenant", "is only for the role tenant")
+	}
+	checker.CheckLength("name", request.Name, convert.MaxIdentifierBytes)
+	lifetime := time.Duration(checker.ConvertDuration("lifetime", request.Lifetime, maxTokenLifetime)) * time.Millisecond
+	if checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	claims := auth.NewClaims(role, cmp.Or(request.Name, request.Tenant, string(role)), request.Tenant, s.readLedgerTime(), lifetime)
+	token, err := auth.SignToken(s.loadView().DeriveTokenKey(), claims)
+	if err != nil {
+		return nil, err
+	}
+	info := describeToken(claims)
+	audit := getCaller(ctx).newAuditRecord(string(role) + " " + claims.Subject + ", token " + claims.ID)
+	err = s.updateSetting(ctx, audit, tokenKeyPrefix+claims.ID, func([]byte) ([]byte, error) { return proto.Marshal(info) })
+	return &umbrav1.CreateTokenResponse{Token: token, Info: info}, err
+}
+
+func (s *tokenService) ListTokens(ctx context.Context, request *umbrav1.ListTokensRequest) (*umbrav1.ListTokensResponse, error) {
+	index := strings.Index(tokenIDAlphabet, request.PageToken)
+	if index < 0 {
+		return nil, status.Error(codes.InvalidArgument, "page_token is not the next_page_token of an earlier response")
+	}
+	response := &umbrav1.ListTokensResponse{}
+	for ; index < len(tokenIDAlphabet); index++ {
+		if len(response.Tokens) >= maxPageSize {
+			response.NextPageToken = tokenIDAlphabet[index : index+1]
+			break
+		}
+		settings, err := s.listSettings(ctx, tokenKeyPrefix+tokenIDAlphabet[index:index+1])
+		if err != nil {
+			return nil, err
+		}
+		for _, setting := range settings {
+			info := &umbrav1.TokenInfo{}
+			if err := proto.Unmarshal(setting.Value, info); err != nil {
+				return nil, err
+			}
+			if _, info.Revoked = s.loadView().RevokedTokens[info.Id]; request.Tenant == "" || request.Tenant == info.Tenant {
+				response.Tokens = append(response.Tokens, info)
+			}
+		}
+	}
+	return response, nil
+}
+
+// RevokeToken also accepts an ID that CreateToken did not issue, such as that of the first operator token.
+func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeTokenRequest) (*umbrav1.RevokeTokenResponse, error) {
+	if !tokenIDPattern.MatchString(request.Id) {
+		return nil, status.Error(codes.InvalidArgument, "id must be the 16 characters of a token's ID")
+	}
+	setting, err := s.readSetting(ctx, tokenKeyPrefix+request.Id)
+	info := &umbrav1.TokenInfo{}
+	if err := cmp.Or(err, proto.Unmarshal(setting.Value, info)); err != nil {
+		return nil, err
+	}
+	_, err = s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Id), func(edited directory.Directory) error {
+		// A revocation outlasts its token's expiry by a day, for a server whose clock is behind.
+		forgetBefore := s.readLedgerTime().Add(-24 * time.Hour).Unix()
+		maps.DeleteFunc(edited.RevokedTokens, func(_ string, expiresAt int64) bool { return expiresAt != 0 && expiresAt < forgetBefore })
+		if edited.RevokedTokens[request.Id] = info.ExpiresAt.GetSeconds(); len(edited.RevokedTokens) > maxRevokedTokens {
+			return status.Errorf(codes.FailedPrecondition, "the cluster has the maximum of %d revoked, unexpired tokens", maxRevokedTokens)
+		}
+		return nil
+	})
+	return &umbrav1.RevokeTokenResponse{}, err
+}
