@@ -13,10 +13,31 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// NewReader returns the text of source as UTF-8. A byte order mark selects
-// UTF-8 or UTF-16 and is removed.
+// NewReader returns the text of source as UTF-8, with each CRLF and CR as LF. A
+// byte order mark selects UTF-8 or UTF-16 and is removed.
 func NewReader(source io.Reader) io.Reader {
-	return transform.NewReader(source, unicode.BOMOverride(transform.Nop))
+	return &lineBreakReader{source: transform.NewReader(source, unicode.BOMOverride(transform.Nop))}
+}
+
+type lineBreakReader struct {
+	source    io.Reader
+	isAfterCR bool
+}
+
+func (r *lineBreakReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.source.Read(buffer)
+	length := 0
+	for _, character := range buffer[:byteCount] {
+		isRestOfBreak := r.isAfterCR && character == '\n'
+		if r.isAfterCR = character == '\r'; r.isAfterCR {
+			character = '\n'
+		}
+		if !isRestOfBreak {
+			buffer[length] = character
+			length++
+		}
+	}
+	return length, err
 }
 
 // IsCompressed reports whether path names a gzip file.

@@ -179,5 +179,5 @@ func FormatDuration(duration time.Duration) string {
 		return FormatNumber(duration.Seconds(), 2) + "s"
 	}
 	text := duration.Round(time.Second).String()
-	return strings.Replace(strings.Replace(text, "m0s", "m", 1), "h0m", "h", 1)
+	return strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(text)
 }
