@@ -107,11 +107,11 @@ func (c Curve) getSegment(index int) (load Load, end time.Duration) {
 	return c[index].Load, c[index+1].Start
 }
 
-// SubtractSafety returns what a limit leaves for jobs, which is zero if it is below the safety share.
+// SubtractSafety applies Load.SubtractSafety to each step.
 func (c Curve) SubtractSafety(safety Load) Curve {
 	result := make(Curve, len(c))
 	for index, step := range c {
-		result[index] = Step{step.Start, Load{max(0, step.Power-safety.Power), max(0, step.Heat-safety.Heat)}}
+		result[index] = Step{step.Start, step.SubtractSafety(safety)}
 	}
 	return result
 }

@@ -81,7 +81,7 @@ func (t *taskChecker) checkReplies() {
 		}
 	}
 	// A task that an unanswered call created after the end may or may not be listed.
-	isDue := len(t.Revisions) > 0 && (t.Revisions[0].Received <= t.run.End.Time || t.FirstSubmit != nil && t.FirstSubmit.Code == CodeOK)
+	isDue := len(t.Revisions) > 0 && (t.Revisions[0].Received <= t.run.End.Time || t.FirstSubmit != nil && t.FirstSubmit.Reply != nil)
 	if finalReadCount > 1 || isDue && finalReadCount == 0 && len(t.run.End.Errors) == 0 {
 		t.report(RuleAcknowledgedLost, t.run.End.Time, "the final listing has the task %d times", finalReadCount)
 	}

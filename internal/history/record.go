@@ -48,6 +48,10 @@ type End struct {
 	Errors []string `json:"errors,omitempty"`
 	// Crashes describes each process that exited without an injected fault.
 	Crashes []string `json:"crashes,omitempty"`
+	// GoodputBound is the scenario's upper bound, in watt-seconds.
+	GoodputBound float64 `json:"goodput_bound"`
+	// MemoryBytes is the proportional set size of the processes of each role, at the sample with the highest total.
+	MemoryBytes map[string]int64 `json:"memory_bytes,omitempty"`
 }
 
 // Load is an amount of power and of heat.
@@ -59,6 +63,11 @@ type Load struct {
 // Add returns the sum of l and other times sign.
 func (l Load) Add(other Load, sign int64) Load {
 	return Load{l.Power + sign*other.Power, l.Heat + sign*other.Heat}
+}
+
+// SubtractSafety returns what remains of l for jobs, which is zero if l is below the safety share.
+func (l Load) SubtractSafety(safety Load) Load {
+	return Load{max(0, l.Power-safety.Power), max(0, l.Heat-safety.Heat)}
 }
 
 // Exceeds reports whether the power or the heat is above that of limit.
@@ -317,9 +326,12 @@ type JobEvent struct {
 	IsForMove   bool          `json:"is_for_move,omitempty"`
 }
 
+// ActionDegrade is the Fault.Action of a cell that reports that it is failing.
+const ActionDegrade = "degrade"
+
 // Fault is an injected fault. It is recorded once it has ended.
 type Fault struct {
-	// Action is the scenario's action, or "degrade".
+	// Action is the scenario's action, or ActionDegrade.
 	Action string `json:"action"`
 	// Nodes names the affected servers and cells.
 	Nodes []string `json:"nodes"`

@@ -63,6 +63,11 @@ func assembleTask(items []*taskItem) *Task {
 			})
 		}
 	}
+	if taken := task.FirstSubmit; taken != nil {
+		task.FirstSubmit = findFirst(task.Calls, func(call *Call) bool {
+			return call.Method == MethodSubmit && call.Request.Digest == taken.Request.Digest
+		})
+	}
 	return task
 }
 

@@ -1,0 +1,209 @@
+package report
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/history"
+)
+
+const (
+	// windowTolerance is how late a job may start and still have kept its reserved window.
+	windowTolerance = time.Second
+	// A tenant is ranked only with minTenantTasks tasks, below which its share is mostly chance.
+	minTenantTasks   = 20
+	worstTenantCount = 10
+	criticalPriority = "PRIORITY_CRITICAL"
+)
+
+// Guards are the figures that keep a good goodput or latency from hiding a bad service.
+type Guards struct {
+	FirstOutcomes map[string]int `json:"first_outcomes"`
+	FinalStates   map[string]int `json:"final_states"`
+	// ReservedShare is the share of first decisions that hold a reservation.
+	ReservedShare *float64 `json:"reserved_share"`
+	// AcceptedFinishShare is the share of the tasks that were ever accepted which finished by their
+	// deadline. It leaves out cancelled tasks, and unfinished ones whose deadline follows the end.
+	AcceptedFinishShare *float64 `json:"accepted_finish_share"`
+	CriticalFinishShare *float64 `json:"accepted_critical_finish_share"`
+	// WindowsKeptShare is the share of reserved windows of deferred tasks by whose start the job had started.
+	WindowsKeptShare *float64 `json:"reserved_windows_kept_share"`
+	// OverdueTasks counts tasks that were still waiting for a decision at their deadline, with or without a quorum.
+	OverdueTasks int `json:"overdue_tasks"`
+
+	GoodputByPriority map[string]*Service `json:"goodput_by_priority"`
+	GoodputBySize     map[string]*Service `json:"goodput_by_size"`
+	WorstTenants      []*Service          `json:"worst_tenants"`
+
+	DecisionsPerTask   Distribution `json:"decisions_per_task"`
+	MovesPerTask       Distribution `json:"moves_per_task"`
+	TimeToStartSeconds Distribution `json:"time_to_start_seconds"`
+	// RejectionNoticeSeconds is the time left to the deadline when a task that had another decision is rejected.
+	RejectionNoticeSeconds Distribution `json:"rejection_notice_seconds"`
+	// CheckpointAgeSeconds is the age that a job's resume point had reached when it was replaced or the job ended.
+	CheckpointAgeSeconds Distribution `json:"checkpoint_age_seconds"`
+	// RecomputedWattSeconds is the reserved work that fenced instances had done since their last checkpoint.
+	RecomputedWattSeconds float64 `json:"recomputed_watt_seconds"`
+}
+
+// Service is how well a group of tasks was served. Cancelled tasks are left out.
+type Service struct {
+	Tenant               string   `json:"tenant,omitempty"`
+	Tasks                int      `json:"tasks"`
+	RequestedWattSeconds float64  `json:"requested_watt_seconds"`
+	FinishedWattSeconds  float64  `json:"finished_watt_seconds"`
+	Share                *float64 `json:"share"`
+}
+
+// fraction counts the cases that held among those that were tried.
+type fraction struct{ heldCount, triedCount float64 }
+
+func (f *fraction) add(hasHeld bool) {
+	if f.triedCount++; hasHeld {
+		f.heldCount++
+	}
+}
+
+func (f fraction) getShare() *float64 { return computeShare(f.heldCount, f.triedCount) }
+
+type guardCounts struct {
+	Guards
+	total                                                        Service
+	tenants                                                      map[string]*Service
+	reserved, accepted, critical, windows                        fraction
+	decisions, moves, startDelays, rejectionNotices, checkpoints samples
+}
+
+func newGuardCounts() guardCounts {
+	return guardCounts{tenants: map[string]*Service{}, Guards: Guards{
+		FirstOutcomes: map[string]int{}, FinalStates: map[string]int{},
+		GoodputByPriority: map[string]*Service{}, GoodputBySize: map[string]*Service{},
+	}}
+}
+
+func classifySize(milliwatts int64) string {
+	switch {
+	case milliwatts < 50_000:
+		return "1: under 50 W"
+	case milliwatts < 200_000:
+		return "2: 50 to 200 W"
+	case milliwatts < 900_000:
+		return "3: 200 to 900 W"
+	}
+	return "4: 900 W and more"
+}
+
+func getService(services map[string]*Service, key string) *Service {
+	if services[key] == nil {
+		services[key] = &Service{}
+	}
+	return services[key]
+}
+
+// observeTask counts a task whose revision at the end of the run is last.
+func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, end time.Duration) {
+	request, first := task.FirstSubmit.Request, task.Revisions[0]
+	revisions := task.Revisions[:slices.Index(task.Revisions, last)+1]
+	g.FirstOutcomes[first.Decision.Outcome]++
+	g.FinalStates[last.State]++
+	g.reserved.add(len(first.Reservation) > 0)
+	g.decisions.add(float64(last.Decision.Version))
+	g.moves.add(float64(last.MoveCount))
+	g.observeInstances(revisions, request)
+	if last.State == history.StateCancelled {
+		return
+	}
+	g.observeWaiting(task, revisions, end)
+	isFinishedInTime := last.State == history.StateSucceeded && last.FinishedAt <= request.Deadline
+	wasAccepted := slices.ContainsFunc(revisions, func(revision *history.Revision) bool { return revision.Decision.IsAccepting() })
+	if wasAccepted && (last.IsFinished() || request.Deadline <= end) {
+		if g.accepted.add(isFinishedInTime); request.Priority == criticalPriority {
+			g.critical.add(isFinishedInTime)
+		}
+	}
+	wattSeconds := float64(request.Power) / 1000 * request.Duration.Seconds()
+	for _, service := range []*Service{&g.total, getService(g.tenants, task.Tenant),
+		getService(g.GoodputByPriority, request.Priority), getService(g.GoodputBySize, classifySize(request.Power))} {
+		service.Tasks++
+		if service.RequestedWattSeconds += wattSeconds; isFinishedInTime {
+			service.FinishedWattSeconds += wattSeconds
+		}
+	}
+}
+
+// observeWaiting counts what happened while the task had no instance.
+func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Revision, end time.Duration) {
+	deadline, last := task.FirstSubmit.Request.Deadline, revisions[len(revisions)-1]
+	startTime := history.Never
+	if index := slices.IndexFunc(revisions, (*history.Revision).IsStarted); index >= 0 {
+		startTime = revisions[index].Time
+		g.startDelays.add(max(0, startTime-task.FirstSubmit.Scheduled).Seconds())
+	}
+	if last.State == history.StateRejected && last.Decision.Version > 1 {
+		g.rejectionNotices.add((deadline - last.Time).Seconds())
+	}
+	if waiting := task.GetRevisionAt(deadline); deadline < end && waiting != nil && !waiting.IsFinished() && !waiting.Decision.IsAccepting() {
+		g.OverdueTasks++
+	}
+	var countedVersion uint64
+	for _, revision := range revisions {
+		decision := revision.Decision
+		due := decision.WindowStart + windowTolerance
+		if decision.Outcome == history.OutcomeDeferred && decision.IsReserved && decision.Version > countedVersion && revision.Time < startTime && due <= end {
+			g.windows.add(startTime <= due)
+		}
+		countedVersion = decision.Version
+	}
+}
+
+// observeInstances counts checkpoint ages and the work lost to fences.
+func (g *guardCounts) observeInstances(revisions []*history.Revision, request *history.Request) {
+	var resumePointTime time.Duration
+	var unsavedWork float64
+	previous := &history.Revision{}
+	for _, revision := range revisions {
+		if previous.IsStarted() {
+			for _, segment := range previous.Reservation {
+				unsavedWork += float64(segment.Power) / 1000 * max(0, min(segment.End, revision.Time)-max(segment.Start, previous.Time)).Seconds()
+			}
+		}
+		isSaved := revision.Checkpoint.Version != previous.Checkpoint.Version
+		if isSaved || revision.Epoch != previous.Epoch || revision.IsFinished() {
+			if previous.IsStarted() && request.StateBytes > 0 {
+				g.checkpoints.add((revision.Time - resumePointTime).Seconds())
+			}
+			if !isSaved && !revision.IsFinished() {
+				g.RecomputedWattSeconds += unsavedWork
+			}
+			resumePointTime, unsavedWork = revision.Time, 0
+		}
+		previous = revision
+	}
+}
+
+func (g *guardCounts) summarize() Guards {
+	guards := g.Guards
+	guards.ReservedShare, guards.WindowsKeptShare = g.reserved.getShare(), g.windows.getShare()
+	guards.AcceptedFinishShare, guards.CriticalFinishShare = g.accepted.getShare(), g.critical.getShare()
+	guards.DecisionsPerTask, guards.MovesPerTask = g.decisions.summarize(), g.moves.summarize()
+	guards.TimeToStartSeconds, guards.RejectionNoticeSeconds = g.startDelays.summarize(), g.rejectionNotices.summarize()
+	guards.CheckpointAgeSeconds = g.checkpoints.summarize()
+	for _, services := range []map[string]*Service{g.tenants, g.GoodputByPriority, g.GoodputBySize} {
+		for service := range maps.Values(services) {
+			service.Share = computeShare(service.FinishedWattSeconds, service.RequestedWattSeconds)
+		}
+	}
+	ranked := []*Service{}
+	for tenant, service := range g.tenants {
+		if service.Tenant = tenant; service.Tasks >= minTenantTasks && service.Share != nil {
+			ranked = append(ranked, service)
+		}
+	}
+	slices.SortFunc(ranked, func(a, b *Service) int {
+		return cmp.Or(cmp.Compare(*a.Share, *b.Share), cmp.Compare(a.Tenant, b.Tenant))
+	})
+	guards.WorstTenants = ranked[:min(len(ranked), worstTenantCount)]
+	return guards
+}

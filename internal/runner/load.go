@@ -1,0 +1,177 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"hash/maphash"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/history"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+// load sends the clients' events, open loop: each call has its own goroutine
+// and is retried by the client library until it is answered or the run is over.
+type load struct {
+	*run
+	calls sync.WaitGroup
+	// firstRequests is keyed by a 128-bit hash of the task's key, so a task costs 32 bytes.
+	firstRequests map[[2]uint64]firstRequest
+	seeds         [2]maphash.Seed
+	// unanswered maps the scenario.TaskKey of each first submission in flight to a channel that closes at its end.
+	unanswered sync.Map
+	recent     recentSubmissions
+}
+
+type firstRequest struct {
+	// fieldsDigest covers the event's fields, with the relative deadline.
+	fieldsDigest uint64
+	deadline     time.Duration
+}
+
+func newLoad(r *run) *load {
+	return &load{run: r, firstRequests: map[[2]uint64]firstRequest{}, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}}
+}
+
+// sendEvents returns at the scenario's end. Calls still in flight then last until ctx ends.
+func (l *load) sendEvents(ctx context.Context) error {
+	// Without a deadline of its own, a call would give up after the client's retry timeout.
+	callCtx, cancel := context.WithDeadline(ctx, l.StartTime.Add(l.end.Time+time.Hour))
+	context.AfterFunc(ctx, cancel)
+	return l.visitEvents(func(event scenario.Event) bool {
+		if !l.sleepUntil(ctx, event.GetTime()) {
+			return false
+		}
+		switch event := event.(type) {
+		case *scenario.Submit:
+			l.sendSubmit(callCtx, event)
+		case *scenario.Cancel:
+			l.sendCancel(callCtx, event)
+		case *scenario.Approve:
+			l.sendApproval(callCtx, event)
+		case *scenario.Quota:
+			l.calls.Go(func() { l.setQuota(callCtx, event) })
+		}
+		return true
+	})
+}
+
+// selectToken returns the tenant's own token if the cluster has one, and otherwise the operator's.
+func (l *load) selectToken(tenant string) grpc.CallOption {
+	return client.NewTokenOption(l.cluster.Config.SelectToken(tenant))
+}
+
+func (l *load) sendSubmit(ctx context.Context, event *scenario.Submit) {
+	spec := buildSpec(event)
+	relativeDeadline := scenario.ToDuration(event.DeadlineSeconds)
+	request := firstRequest{history.ComputeDigest(spec) ^ uint64(relativeDeadline), (event.GetTime() + relativeDeadline).Truncate(time.Millisecond)}
+	hash := [2]uint64{maphash.Comparable(l.seeds[0], event.TaskKey), maphash.Comparable(l.seeds[1], event.TaskKey)}
+	first, isRepeated := l.firstRequests[hash]
+	answered := make(chan struct{})
+	if !isRepeated {
+		l.firstRequests[hash] = request
+		l.unanswered.Store(event.TaskKey, answered)
+	} else if first.fieldsDigest == request.fieldsDigest {
+		request = first
+	}
+	spec.Deadline = timestamppb.New(l.StartTime.Add(request.deadline))
+	message := &umbrav1.SubmitTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID, Spec: spec}
+	l.calls.Go(func() {
+		if isRepeated && request != first {
+			l.waitForFirstAnswer(event.TaskKey)
+		}
+		call := l.beginCall(history.MethodSubmit, event.TaskKey, event.GetTime())
+		if !isRepeated {
+			l.recent.add(message)
+			defer close(answered)
+			defer l.unanswered.Delete(event.TaskKey)
+		}
+		response, err := l.operator.Tasks.SubmitTask(ctx, message, l.selectToken(event.Tenant))
+		call.Request = l.ConvertRequest(spec)
+		l.endCall(call, response.GetTask(), err)
+	})
+}
+
+// buildSpec returns the event's spec without its deadline.
+func buildSpec(event *scenario.Submit) *umbrav1.TaskSpec {
+	priorities := map[string]umbrav1.Priority{
+		scenario.PriorityCritical: umbrav1.Priority_PRIORITY_CRITICAL,
+		scenario.PriorityStandard: umbrav1.Priority_PRIORITY_STANDARD,
+		scenario.PriorityBatch:    umbrav1.Priority_PRIORITY_BATCH,
+	}
+	spec := &umbrav1.TaskSpec{
+		PowerWatts: event.PowerWatts, MinPowerWatts: event.GetMinPowerWatts(), HeatWatts: new(event.GetHeatWatts()),
+		Duration: convertSeconds(event.DurationSeconds), Priority: priorities[event.GetPriority()], StateBytes: event.StateBytes,
+		Platforms: event.Platforms, Cells: event.Cells,
+		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{DirtyFraction: new(event.GetDirtyFraction())}},
+	}
+	if event.CheckpointIntervalSeconds > 0 {
+		spec.CheckpointInterval = convertSeconds(event.CheckpointIntervalSeconds)
+	}
+	return spec
+}
+
+// waitForFirstAnswer keeps a call from overtaking the submission that it refers to, as one client's calls would not.
+func (l *load) waitForFirstAnswer(key scenario.TaskKey) {
+	if answered, isInFlight := l.unanswered.Load(key); isInFlight {
+		<-answered.(chan struct{})
+	}
+}
+
+func (l *load) sendCancel(ctx context.Context, event *scenario.Cancel) {
+	l.calls.Go(func() {
+		l.waitForFirstAnswer(event.TaskKey)
+		call := l.beginCall(history.MethodCancel, event.TaskKey, event.GetTime())
+		response, err := l.operator.Tasks.CancelTask(ctx,
+			&umbrav1.CancelTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID}, l.selectToken(event.Tenant))
+		l.endCall(call, response.GetTask(), err)
+	})
+}
+
+func (l *load) sendApproval(ctx context.Context, event *scenario.Approve) {
+	method := history.MethodDeny
+	if event.Approved {
+		method = history.MethodApprove
+	}
+	l.calls.Go(func() {
+		l.waitForFirstAnswer(event.TaskKey)
+		call := l.beginCall(method, event.TaskKey, event.GetTime())
+		response, err := l.operator.Tasks.ApproveTask(ctx,
+			&umbrav1.ApproveTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID, Approved: event.Approved})
+		l.endCall(call, response.GetTask(), err)
+	})
+}
+
+func (l *load) setQuota(ctx context.Context, event *scenario.Quota) {
+	if _, err := l.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: event.Tenant, Quota: &umbrav1.Quota{
+		RunningPowerWatts: event.MaxRunningWatts, ReservedEnergyWattHours: event.MaxReservedWattSeconds / 3600,
+		CriticalPowerWatts: event.MaxCriticalWatts, Weight: int64(event.Weight),
+	}}); err != nil {
+		l.addError(fmt.Errorf("set the quota of %q at %g s: %w", event.Tenant, event.At, err))
+	}
+}
+
+func (r *run) beginCall(method history.Method, key scenario.TaskKey, scheduled time.Duration) *history.Call {
+	return &history.Call{TaskKey: history.TaskKey(key), Method: method, Scheduled: scheduled, Invoked: r.getTime()}
+}
+
+// endCall records the call with its result. task may be nil.
+func (r *run) endCall(call *history.Call, task *umbrav1.Task, err error) {
+	code := status.Code(err)
+	call.Returned, call.Code, call.Message = r.getTime(), code.String(), status.Convert(err).Message()
+	if client.IsRetryable(err) || code == codes.Canceled || code == codes.DeadlineExceeded {
+		call.Code = history.CodeUnanswered
+	}
+	if task != nil {
+		call.Reply = new(r.ConvertStatus(task))
+	}
+	r.writeRecord(history.Record{Call: call})
+}

@@ -1,0 +1,169 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/history"
+)
+
+const (
+	// maxWatcherCount is a majority of five replicas.
+	maxWatcherCount = 3
+	// watchSilenceTimeout is several intervals of a server's empty responses.
+	watchSilenceTimeout = 5 * time.Second
+	reconnectDelay      = 100 * time.Millisecond
+	catchUpTimeout      = time.Minute
+)
+
+// watch records the ledger's commits from several servers at once. Each watcher
+// stays with its server through every fault, so a minority that served something
+// else would show. The first watcher to get a commit writes it; all write its digest.
+type watch struct {
+	run *run
+
+	mutex sync.Mutex
+	// written holds each shard's last commit in the history, and covered the
+	// sequence up to which the history has all of that shard's commits.
+	written, covered []uint64
+	// latest is the position of the watcher that last wrote a commit.
+	latest watchPosition
+}
+
+type watchPosition struct {
+	cursor string
+	// previous holds each shard's last commit before cursor.
+	previous []uint64
+}
+
+// openWatch fixes the position from which the watchers will start.
+func openWatch(ctx context.Context, r *run) (*watch, error) {
+	present, err := readPresentPosition(ctx, r.operator)
+	if err != nil {
+		return nil, err
+	}
+	shardCount := len(r.shards)
+	return &watch{
+		run: r, written: make([]uint64, shardCount), covered: make([]uint64, shardCount),
+		latest: watchPosition{present.Cursor, make([]uint64, shardCount)},
+	}, nil
+}
+
+func readPresentPosition(ctx context.Context, operator *client.Client) (response *umbrav1.WatchTasksResponse, err error) {
+	for response, err = range operator.Watch(ctx, &umbrav1.WatchTasksRequest{IncludeCells: true}) {
+		break
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open a watch: %w", err)
+	}
+	return response, nil
+}
+
+func (w *watch) startWatchers(ctx context.Context, group *sync.WaitGroup) {
+	for serverIndex := range min(maxWatcherCount, len(w.run.servers)) {
+		position := w.copyLatestPosition()
+		group.Go(func() {
+			for ctx.Err() == nil {
+				// A server that was rebuilt from a snapshot may rightly lack the commits after the cursor.
+				if err := w.followServer(ctx, serverIndex, &position); status.Code(err) == codes.OutOfRange {
+					position = w.copyLatestPosition()
+				}
+				w.run.sleepUntil(ctx, w.run.getTime()+reconnectDelay)
+			}
+		})
+	}
+}
+
+func (w *watch) copyLatestPosition() watchPosition {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return watchPosition{w.latest.cursor, slices.Clone(w.latest.previous)}
+}
+
+// followServer records one stream, and advances position with it.
+func (w *watch) followServer(ctx context.Context, serverIndex int, position *watchPosition) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(watchSilenceTimeout, cancel)
+	defer timer.Stop()
+	stream, err := umbrav1.NewTaskServiceClient(w.run.observer.Connection(serverIndex)).WatchTasks(ctx,
+		&umbrav1.WatchTasksRequest{Cursor: position.cursor, IncludeCells: true}, client.NewTokenOption(w.run.cluster.Config.SelectToken("")))
+	for err == nil {
+		var response *umbrav1.WatchTasksResponse
+		if response, err = stream.Recv(); err == nil {
+			timer.Stop()
+			w.recordResponse(w.run.servers[serverIndex], response, position)
+			timer.Reset(watchSilenceTimeout)
+		}
+	}
+	return err
+}
+
+func (w *watch) recordResponse(server string, response *umbrav1.WatchTasksResponse, position *watchPosition) {
+	received := w.run.getTime()
+	if slices.ContainsFunc(response.Commits, func(commit *umbrav1.Commit) bool { return int(commit.Shard) >= len(w.written) }) {
+		w.run.addError(fmt.Errorf("%s sent a commit of a shard that was added during the run", server))
+		return
+	}
+	witnesses := map[uint32]*history.Witness{}
+	for _, commit := range response.Commits {
+		witness := witnesses[commit.Shard]
+		if witness == nil {
+			witness = &history.Witness{Server: server, Shard: commit.Shard, Previous: position.previous[commit.Shard]}
+			witnesses[commit.Shard] = witness
+		}
+		witness.Sequences, witness.Digests = append(witness.Sequences, commit.Sequence), append(witness.Digests, history.ComputeDigest(commit))
+		position.previous[commit.Shard] = commit.Sequence
+	}
+	position.cursor = response.Cursor
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	isLatest := false
+	for _, commit := range response.Commits {
+		if commit.Sequence > w.written[commit.Shard] {
+			w.written[commit.Shard], isLatest = commit.Sequence, true
+			w.run.writeRecord(history.Record{Commit: w.run.ConvertCommit(commit, received)})
+		}
+	}
+	if isLatest {
+		w.latest = watchPosition{position.cursor, slices.Clone(position.previous)}
+	}
+	for shard, sequence := range response.Sequences[:min(len(response.Sequences), len(w.covered))] {
+		w.covered[shard] = max(w.covered[shard], sequence)
+	}
+	for _, witness := range witnesses {
+		w.run.writeRecord(history.Record{Witness: witness})
+	}
+}
+
+// waitUntilCurrent returns once the history has every transaction that committed before the call.
+func (w *watch) waitUntilCurrent(ctx context.Context) error {
+	present, err := readPresentPosition(ctx, w.run.operator)
+	if err != nil {
+		return err
+	}
+	deadline := w.run.getTime() + catchUpTimeout
+	for shard := range w.covered {
+		for w.getCovered(shard) < present.Sequences[shard] {
+			if now := w.run.getTime(); now > deadline || !w.run.sleepUntil(ctx, now+10*time.Millisecond) {
+				return fmt.Errorf("the watchers reached sequence %d of shard %d, expected %d", w.getCovered(shard), shard, present.Sequences[shard])
+			}
+		}
+	}
+	return nil
+}
+
+func (w *watch) getCovered(shard int) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.covered[shard]
+}
