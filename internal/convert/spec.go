@@ -24,11 +24,14 @@ const (
 	maxListEntries  = 256
 	maxLabels       = 64
 	maxLabelBytes   = 256
-	maxPathBytes    = 1024
+	maxPathBytes    = 255
 	// maxSpecBytes bounds a task's record, which the log repeats at each change.
 	maxSpecBytes = 64 << 10
 
 	defaultDirtyFraction = 0.1
+	// The sandbox enforces both sizes, so an exec job cannot leave them at 0.
+	defaultExecStateBytes  = 64 << 20
+	defaultExecMemoryBytes = 1 << 30
 )
 
 // ToLedgerSpec validates spec, and fills in its defaults. The result shares slices and maps with spec.
@@ -101,6 +104,8 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 		}
 	case exec != nil:
 		converted.Exec = c.checkExec(exec)
+		converted.StateBytes = cmp.Or(converted.StateBytes, defaultExecStateBytes)
+		converted.MemoryBytes = cmp.Or(converted.MemoryBytes, defaultExecMemoryBytes)
 		converted.Inputs = c.convertInputs(spec.Inputs)
 		converted.OutputPaths = c.convertOutputPaths(spec.OutputPaths)
 		if size := proto.Size(spec); size > maxSpecBytes {

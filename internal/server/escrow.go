@@ -87,7 +87,7 @@ func (s *Server) readAccount(ctx context.Context, tenant string, shard uint32) (
 			read.usage, read.held.StorageBytes = usage, usage.StorageBytes
 		}
 		for _, task := range page.Tasks {
-			read.addTask(task, page.Time)
+			read.addTask(task)
 		}
 	}
 	liveTasks := &storepb.TaskFilter{Tenant: tenant, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED}}
@@ -101,22 +101,17 @@ func (s *Server) readAccount(ctx context.Context, tenant string, shard uint32) (
 	return read, nil
 }
 
-func (a *account) addTask(task *ledgerpb.Task, now int64) {
-	held := &ledgerpb.Quota{LiveTasks: 1, ReservedWork: ledger.SumWork(task.Reservation, now, math.MaxInt64)}
-	power := &ledgerpb.Quota{RunningPower: task.Spec.Power}
+func (a *account) addTask(task *ledgerpb.Task) {
+	a.held.LiveTasks++
+	amounts := &ledgerpb.Quota{RunningPower: task.Spec.Power, ReservedWork: max(0, ledger.ComputeTotalWork(task)-task.WorkDone)}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
-		power.CriticalPower = task.Spec.Power
+		amounts.CriticalPower = task.Spec.Power
 	}
-	switch {
-	case ledger.IsStarted(task):
-		addAmounts(held, power)
-	case len(task.Reservation) == 0:
-		power.ReservedWork = ledger.ComputeTotalWork(task)
-		fallthrough
-	default:
-		addAmounts(a.waiting, power)
+	if len(task.Reservation) > 0 {
+		addAmounts(a.held, amounts)
+	} else if task.Decision.GetOutcome() != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
+		addAmounts(a.waiting, amounts)
 	}
-	addAmounts(a.held, held)
 }
 
 // divideAmount splits total among shards. Each keeps what it holds; waiting

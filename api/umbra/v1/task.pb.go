@@ -452,7 +452,7 @@ type TaskSpec struct {
 	Duration *durationpb.Duration   `protobuf:"bytes,4,opt,name=duration,proto3" json:"duration,omitempty"`
 	Deadline *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Priority Priority               `protobuf:"varint,6,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
-	// Upper bound on the size of the job's state directory.
+	// Upper bound on the size of the job's state directory. Default: 64 MiB for exec, and otherwise 0.
 	StateBytes         int64                `protobuf:"varint,7,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	CheckpointInterval *durationpb.Duration `protobuf:"bytes,8,opt,name=checkpoint_interval,json=checkpointInterval,proto3" json:"checkpoint_interval,omitempty"`
 	// The job runs only on these platforms. Default: any.
@@ -464,7 +464,8 @@ type TaskSpec struct {
 	Inputs        []*Input               `protobuf:"bytes,13,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// Paths in the state directory that commit as outputs with the job's success.
 	OutputPaths []string `protobuf:"bytes,14,rep,name=output_paths,json=outputPaths,proto3" json:"output_paths,omitempty"`
-	MemoryBytes int64    `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// Default: 1 GiB for exec, and otherwise 0.
+	MemoryBytes int64 `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Run time at power_watts up to which an overrunning job is extended.
 	MaxDuration *durationpb.Duration `protobuf:"bytes,16,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
 	// Number of non-zero exits after which the task fails. Default: 1.

@@ -23,8 +23,9 @@ const (
 
 // Quota limits a tenant across the whole cluster. A zero field selects the default.
 type Quota struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	RunningPowerWatts float64                `protobuf:"fixed64,1,opt,name=running_power_watts,json=runningPowerWatts,proto3" json:"running_power_watts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Limit on the summed power of the tasks that hold a reservation.
+	RunningPowerWatts float64 `protobuf:"fixed64,1,opt,name=running_power_watts,json=runningPowerWatts,proto3" json:"running_power_watts,omitempty"`
 	// Limit on the energy that the tenant's reservations cover.
 	ReservedEnergyWattHours float64 `protobuf:"fixed64,2,opt,name=reserved_energy_watt_hours,json=reservedEnergyWattHours,proto3" json:"reserved_energy_watt_hours,omitempty"`
 	CriticalPowerWatts      float64 `protobuf:"fixed64,3,opt,name=critical_power_watts,json=criticalPowerWatts,proto3" json:"critical_power_watts,omitempty"`

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+const membershipPollInterval = 200 * time.Millisecond
+
+// SetReplicas sets the servers of a shard, and waits until they are its only voters.
+func (c *Client) SetReplicas(ctx context.Context, shard uint32, servers []string) error {
+	if _, err := c.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Shard: shard, Servers: servers}); err != nil {
+		return err
+	}
+	for {
+		cluster, err := c.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
+		if err != nil {
+			return err
+		}
+		if int(shard) < len(cluster.Shards) && hasVoters(cluster.Shards[shard], servers) {
+			return nil
+		}
+		select {
+		case <-time.After(membershipPollInterval):
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+}
+
+func hasVoters(shard *umbrav1.ShardStatus, servers []string) bool {
+	return shard.Leader != "" && len(shard.Replicas) == len(servers) && !slices.ContainsFunc(shard.Replicas, func(replica *umbrav1.ReplicaStatus) bool {
+		return replica.Learner || !slices.Contains(servers, replica.Server)
+	})
+}
+
+// RemoveServer moves each replica of a server, which may be dead, and then
+// removes it. The replicas go to successor. If that is empty, each goes to the
+// running server with the fewest replicas that lacks one of that shard, or is
+// dropped if there is none. An interrupted call can be repeated.
+func (c *Client) RemoveServer(ctx context.Context, name, successor string) error {
+	for shard := 0; ; shard++ {
+		cluster, err := c.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
+		if err != nil {
+			return err
+		}
+		if shard == len(cluster.Shards) {
+			break
+		}
+		servers, err := planReplacement(cluster, cluster.Shards[shard].DesiredReplicas, name, successor)
+		if err == nil {
+			err = c.SetReplicas(ctx, uint32(shard), servers)
+		}
+		if err != nil {
+			return fmt.Errorf("shard %d: %w", shard, err)
+		}
+	}
+	_, err := c.Cluster.RemoveServer(ctx, &umbrav1.RemoveServerRequest{Server: name})
+	return err
+}
+
+// planReplacement returns replicas with name replaced or dropped.
+func planReplacement(cluster *umbrav1.GetClusterResponse, replicas []string, name, successor string) ([]string, error) {
+	index := slices.Index(replicas, name)
+	if index < 0 {
+		return replicas, nil
+	}
+	replicaCounts := map[string]int{}
+	for _, shard := range cluster.Shards {
+		for _, server := range shard.DesiredReplicas {
+			replicaCounts[server]++
+		}
+	}
+	selected := ""
+	for _, server := range cluster.Servers {
+		isEligible := server.Error == "" && !slices.Contains(replicas, server.Name) && (successor == "" || server.Name == successor)
+		if isEligible && (selected == "" || replicaCounts[server.Name] < replicaCounts[selected]) {
+			selected = server.Name
+		}
+	}
+	switch {
+	case selected != "":
+		return slices.Replace(replicas, index, index+1, selected), nil
+	case successor != "":
+		return nil, status.Errorf(codes.FailedPrecondition, "the successor %s must be a running server without a replica of this shard", successor)
+	default:
+		return slices.Delete(replicas, index, index+1), nil
+	}
+}
