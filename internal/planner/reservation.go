@@ -110,7 +110,8 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, reason umbrav1.Re
 
 // moveTask starts to move a started task to the cell where it finishes first, and reports whether it has.
 func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
-	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked || !p.custodian.isConnected(task.Cell) {
+	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked ||
+		!p.custodian.isConnected(task.Cell) || now < p.custodian.moveRetryTimes[task.Id] {
 		return false
 	}
 	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now, p.listPreferredCells(task),

@@ -1,0 +1,235 @@
+// Package evaluator runs the production planner and ledger over a scenario in
+// virtual time, and reports goodput beside its upper bound and a greedy baseline.
+//
+// Agents are modelled: they follow profiles, enforce the true limits, report
+// progress and exits, and complete moves at the backplane's rate. The model has
+// no faults, no periodic checkpoints and no thermal inertia.
+package evaluator
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+// Times, in milliseconds.
+const (
+	// startTime is the ledger time of the scenario's time 0.
+	startTime = 1_800_000_000_000
+	// messageDelay is the time from a transaction to its effect on a cell.
+	messageDelay      = 5
+	heartbeatInterval = 2_000
+)
+
+// sampleCount is how many times a run measures the use of the budget.
+const sampleCount = 600
+
+// Evaluate runs the scenario at path.
+func Evaluate(path string) (*Report, error) {
+	outline, err := scenario.ReadOutline(path)
+	if err != nil {
+		return nil, err
+	}
+	bound, err := scenario.ComputeBound(path)
+	if err != nil {
+		return nil, err
+	}
+	greedyWattSeconds, err := runGreedy(path, outline)
+	if err != nil {
+		return nil, err
+	}
+	run, err := newRun(outline)
+	if err != nil {
+		return nil, err
+	}
+	if err := visitEvents(path, run.playEvent); err != nil {
+		return nil, err
+	}
+	return run.statistics.newReport(bound, greedyWattSeconds), nil
+}
+
+// visitEvents calls visit for each event of the scenario at path, until one returns an error.
+func visitEvents(path string, visit func(scenario.Event) error) error {
+	reader, err := scenario.Open(path)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	for event, err := range reader.Events() {
+		if err == nil {
+			err = visit(event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run is one discrete-event simulation of a shard's leader and its cells.
+type run struct {
+	fleet   scenario.Fleet
+	model   *scenario.LimitModel
+	state   *ledger.State
+	planner *planner.Planner
+	now     int64
+
+	timers     *btree.BTreeG[timer]
+	timerCount int
+
+	cells       []*cell
+	cellsByName map[string]*cell
+	// backplaneFreeAt is, by platform, when its queued transfers end.
+	backplaneFreeAt []int64
+	seenKeys        map[scenario.TaskKey]bool
+	statistics      *statistics
+}
+
+type timer struct {
+	time  int64
+	order int
+	fire  func()
+}
+
+func newRun(outline *scenario.Outline) (*run, error) {
+	model, err := outline.NewLimitModel()
+	if err != nil {
+		return nil, err
+	}
+	state := ledger.NewState()
+	r := &run{
+		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime,
+		timers: btree.NewBTreeGOptions(func(a, b timer) bool {
+			return a.time < b.time || a.time == b.time && a.order < b.order
+		}, btree.Options{NoLocks: true}),
+		cellsByName: map[string]*cell{}, backplaneFreeAt: make([]int64, outline.Fleet.Platforms),
+		seenKeys: map[scenario.TaskKey]bool{}, statistics: newStatistics(),
+	}
+	r.planner.BecomeLeader(r.now)
+	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{
+		ApprovalThreshold: scenario.ToMilliwatts(r.fleet.ApprovalThresholdWatts),
+	}}})
+	for index := range r.fleet.CountCells() {
+		r.addCell(index)
+	}
+	r.repeat(heartbeatInterval, func() {
+		for _, cell := range r.cells {
+			r.planner.RecordHeartbeat(r.now, cell.name)
+		}
+	})
+	r.repeat(max(1, outline.EndTime.Milliseconds()/sampleCount), r.sampleBudget)
+	return r, nil
+}
+
+func (r *run) getElapsed() time.Duration { return toElapsed(r.now) }
+
+func toElapsed(ledgerTime int64) time.Duration {
+	return time.Duration(ledgerTime-startTime) * time.Millisecond
+}
+
+// toLedgerTime returns the first millisecond at or after elapsed.
+func toLedgerTime(elapsed time.Duration) int64 {
+	if elapsed == scenario.Never {
+		return planner.Never
+	}
+	return startTime + (elapsed + time.Millisecond - 1).Milliseconds()
+}
+
+func (r *run) schedule(time int64, fire func()) {
+	r.timerCount++
+	r.timers.Set(timer{time, r.timerCount, fire})
+}
+
+func (r *run) repeat(interval int64, fire func()) {
+	r.schedule(r.now+interval, func() {
+		fire()
+		r.repeat(interval, fire)
+	})
+}
+
+// advanceTo fires the timers and the planner's ticks up to end.
+func (r *run) advanceTo(end int64) error {
+	for {
+		next, _ := r.timers.Min()
+		wakeTime := r.planner.NextWakeTime()
+		if min(next.time, wakeTime) > end {
+			r.now = end
+			return errors.Join(r.planner.TakeErrors()...)
+		}
+		if r.now = max(r.now, min(next.time, wakeTime)); next.time <= r.now {
+			r.timers.PopMin()
+			next.fire()
+			continue
+		}
+		r.callPlanner(func() { r.planner.Tick(r.now) })
+	}
+}
+
+func (r *run) execute(command *ledgerpb.Command) {
+	r.callPlanner(func() { r.planner.Execute(r.now, command) })
+}
+
+// callPlanner times call, and delivers the changes that it commits.
+func (r *run) callPlanner(call func()) {
+	began := time.Now()
+	call()
+	r.statistics.plannerTime += time.Since(began)
+	for _, change := range r.planner.TakeChanges() {
+		for index, task := range change.Transaction.Tasks {
+			old := change.Tasks[index].Old
+			r.statistics.observeTask(r.now, old, task)
+			if ledger.IsStarted(old) || ledger.IsStarted(task) {
+				r.schedule(r.now+messageDelay, func() { r.deliverTask(old, task) })
+			}
+		}
+	}
+}
+
+// sampleBudget adds the present use of each cell's budget to the statistics.
+func (r *run) sampleBudget() {
+	isWorkWaiting := r.statistics.waitingCount > 0
+	for _, cell := range r.cells {
+		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.draw, isWorkWaiting)
+	}
+}
+
+func (r *run) playEvent(event scenario.Event) error {
+	if err := r.advanceTo(toLedgerTime(event.GetTime())); err != nil {
+		return fmt.Errorf("ledger refused a transaction before %v: %w", event.GetTime(), err)
+	}
+	switch event := event.(type) {
+	case *scenario.Submit:
+		if !r.seenKeys[event.TaskKey] {
+			r.seenKeys[event.TaskKey] = true
+			r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+				Tenant: event.Tenant, RequestId: event.RequestID, Spec: convertSpec(event),
+			}}})
+		}
+	case *scenario.Cancel:
+		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: convertKey(event.TaskKey)}})
+	case *scenario.Approve:
+		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{
+			Key: convertKey(event.TaskKey), Approved: event.Approved,
+		}}})
+	case *scenario.Quota:
+		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: convertQuota(event)}})
+	case *scenario.Degrade:
+		r.setDegraded(event.Cell, true)
+	case *scenario.Recover:
+		r.setDegraded(event.Cell, false)
+	case *scenario.Fault:
+		r.statistics.ignoredFaultCount++
+	case *scenario.End:
+		for _, task := range r.state.Tasks() {
+			r.statistics.observeOutcome(r.now, task)
+		}
+	}
+	return nil
+}

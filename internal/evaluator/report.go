@@ -1,0 +1,246 @@
+package evaluator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+const (
+	// windowTolerance is how many milliseconds late a job may start and still have kept its window.
+	windowTolerance = 1_000
+	// A tenant is ranked only with minTenantTasks tasks, below which its share is mostly chance.
+	minTenantTasks = 20
+)
+
+// Report is the result of an evaluation. A share of nothing is 1.
+type Report struct {
+	Bound              scenario.Bound `json:"bound"`
+	GoodputWattSeconds float64        `json:"goodput_watt_seconds"`
+	// Goodput and GreedyGoodput are shares of the bound.
+	Goodput       float64   `json:"goodput"`
+	GreedyGoodput float64   `json:"greedy_goodput"`
+	BudgetUse     BudgetUse `json:"budget_use"`
+
+	TaskCount     int            `json:"task_count"`
+	FirstOutcomes map[string]int `json:"first_outcomes"`
+	// ReservedDeferralShare is the share of first deferrals that a reservation backs.
+	ReservedDeferralShare float64 `json:"reserved_deferral_share"`
+	// The finish shares leave out cancelled tasks, and unfinished ones whose deadline follows the end.
+	AcceptedFinishShare float64 `json:"accepted_finish_share"`
+	CriticalFinishShare float64 `json:"accepted_critical_finish_share"`
+	WindowsKeptShare    float64 `json:"reserved_windows_kept_share"`
+	OverdueTasks        int     `json:"overdue_tasks"`
+	// These are shares of the requested watt-seconds that finished in time.
+	FinishedByPriority map[string]float64 `json:"finished_by_priority"`
+	FinishedBySize     map[string]float64 `json:"finished_by_size"`
+	WorstTenantShare   float64            `json:"worst_tenant_share"`
+
+	DecisionsPerTask           float64 `json:"decisions_per_task"`
+	MaxDecisions               uint64  `json:"max_decisions"`
+	MovesPerTask               float64 `json:"moves_per_task"`
+	MeanSecondsToStart         float64 `json:"mean_seconds_to_start"`
+	MeanRejectionNoticeSeconds float64 `json:"mean_rejection_notice_seconds"`
+	// PlannerMicrosecondsPerTask is the only figure that varies between runs of one file.
+	PlannerMicrosecondsPerTask float64 `json:"planner_microseconds_per_task"`
+	IgnoredFaults              int     `json:"ignored_faults"`
+}
+
+// BudgetUse divides the customers' true power budget into shares that sum to 1.
+type BudgetUse struct {
+	// Finished is the goodput, and Unfinished the draw of the other tasks.
+	Finished   float64 `json:"finished"`
+	Unfinished float64 `json:"unfinished"`
+	// Padding was reserved and not drawn: start delays, exit delays and local throttling.
+	Padding float64 `json:"padding"`
+	// Unpublished lay above the ledger's limit: the steps of a ramp, wrong forecasts and hysteresis.
+	Unpublished float64 `json:"unpublished"`
+	// HeatBound and Fragmented were free while tasks waited, without and with the heat to use it.
+	HeatBound  float64 `json:"heat_bound"`
+	Fragmented float64 `json:"fragmented"`
+	// Idle was free while no task waited.
+	Idle float64 `json:"idle"`
+}
+
+// mean accumulates a weighted mean.
+type mean struct{ sum, weight float64 }
+
+func (m *mean) add(value, weight float64) { m.sum, m.weight = m.sum+value*weight, m.weight+weight }
+
+func (m *mean) addOutcome(hasHeld bool, weight float64) {
+	if m.weight += weight; hasHeld {
+		m.sum += weight
+	}
+}
+
+func (m *mean) getShare() float64 {
+	if m.weight == 0 {
+		return 1
+	}
+	return m.sum / m.weight
+}
+
+func (m *mean) getValue() float64 { return m.sum / cmp.Or(m.weight, 1) }
+
+// groupMeans holds the finished share of each group of tasks.
+type groupMeans map[string]*mean
+
+func (g groupMeans) addOutcome(group string, hasHeld bool, weight float64) {
+	if g[group] == nil {
+		g[group] = &mean{}
+	}
+	g[group].addOutcome(hasHeld, weight)
+}
+
+func (g groupMeans) getShares() map[string]float64 {
+	shares := map[string]float64{}
+	for group, finished := range g {
+		shares[group] = finished.getShare()
+	}
+	return shares
+}
+
+type statistics struct {
+	Report
+	// waitingCount counts the unfinished tasks without an instance that need no approval.
+	waitingCount int
+	// windowStarts holds, by task id, the starts of the reserved windows that are not yet kept or broken.
+	windowStarts                                                     map[uint64][]int64
+	reservedDeferrals, accepted, critical, windows                   mean
+	decisions, moves, startDelays, rejectionNotices                  mean
+	byPriority, bySize, byTenant                                     groupMeans
+	tenantTaskCounts                                                 map[string]int
+	budget, drawn, padding, unpublished, heatBound, fragmented, idle float64
+	plannerTime                                                      time.Duration
+	ignoredFaultCount                                                int
+}
+
+func newStatistics() *statistics {
+	return &statistics{
+		Report: Report{FirstOutcomes: map[string]int{}}, windowStarts: map[uint64][]int64{},
+		byPriority: groupMeans{}, bySize: groupMeans{}, byTenant: groupMeans{}, tenantTaskCounts: map[string]int{},
+	}
+}
+
+func countWaiting(task *ledgerpb.Task) int {
+	if task.GetStatus() == ledgerpb.Status_STATUS_PENDING && task.Decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED {
+		return 1
+	}
+	return 0
+}
+
+// observeTask counts the replacement of old, which may be nil, by task.
+func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
+	decision := task.Decision
+	isDeferred := decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED
+	s.waitingCount += countWaiting(task) - countWaiting(old)
+	if old == nil {
+		s.TaskCount++
+		if s.FirstOutcomes[decision.Outcome.String()]++; isDeferred {
+			s.reservedDeferrals.addOutcome(decision.WindowReserved, 1)
+		}
+	} else if !ledger.IsAccepting(old.Decision.Outcome) && now > task.Spec.Deadline {
+		s.OverdueTasks++
+	}
+	if isDeferred && decision.WindowReserved && task.StartedAt == 0 && decision != old.GetDecision() {
+		s.windowStarts[task.Id] = append(s.windowStarts[task.Id], decision.WindowStart)
+	}
+	isFirstStart := task.StartedAt != old.GetStartedAt()
+	if isFirstStart {
+		s.startDelays.add(float64(task.StartedAt-task.SubmittedAt)/1000, 1)
+	}
+	if isFirstStart || task.Status == ledgerpb.Status_STATUS_REJECTED {
+		for _, start := range s.windowStarts[task.Id] {
+			s.windows.addOutcome(isFirstStart && now <= start+windowTolerance, 1)
+		}
+		delete(s.windowStarts, task.Id)
+	}
+	if ledger.IsFinished(task) {
+		s.observeOutcome(now, task)
+	}
+}
+
+// observeOutcome counts a task that has finished, or that the end of the run has cut short.
+func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
+	spec := task.Spec
+	s.decisions.add(float64(task.Decision.Version), 1)
+	s.MaxDecisions = max(s.MaxDecisions, task.Decision.Version)
+	s.moves.add(float64(task.MoveCount), 1)
+	if task.Status == ledgerpb.Status_STATUS_CANCELLED {
+		return
+	}
+	wattSeconds := toWattSeconds(spec.Power * spec.Duration)
+	isInTime := task.Status == ledgerpb.Status_STATUS_SUCCEEDED && task.FinishedAt <= spec.Deadline
+	if isInTime {
+		s.GoodputWattSeconds += wattSeconds
+	}
+	if task.StartedAt != 0 && (ledger.IsFinished(task) || spec.Deadline <= now) {
+		if s.accepted.addOutcome(isInTime, 1); spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+			s.critical.addOutcome(isInTime, 1)
+		}
+	}
+	if task.Status == ledgerpb.Status_STATUS_REJECTED && task.Decision.Version > 1 {
+		s.rejectionNotices.add(float64(spec.Deadline-now)/1000, 1)
+	}
+	if !ledger.IsFinished(task) && !ledger.IsAccepting(task.Decision.Outcome) && spec.Deadline < now {
+		s.OverdueTasks++
+	}
+	s.byPriority.addOutcome(spec.Priority.String(), isInTime, wattSeconds)
+	s.bySize.addOutcome(classifySize(spec.Power), isInTime, wattSeconds)
+	s.byTenant.addOutcome(task.Tenant, isInTime, wattSeconds)
+	s.tenantTaskCounts[task.Tenant]++
+}
+
+func classifySize(power int64) string {
+	index, _ := slices.BinarySearch([]int64{50_000, 200_000, 900_000}, power+1)
+	return []string{"1: under 50 W", "2: 50 to 200 W", "3: 200 to 900 W", "4: 900 W and more"}[index]
+}
+
+// observeBudget counts one sample of a cell whose true limit is limit and whose ledger shows step.
+func (s *statistics) observeBudget(limit timeline.Load, step timeline.Step, draw timeline.Load, isWorkWaiting bool) {
+	published := max(draw.Power, min(limit.Power, step.Limit.Power))
+	reserved := max(draw.Power, min(published, step.Reserved.Power))
+	free := published - reserved
+	s.budget += float64(max(limit.Power, published))
+	s.drawn += float64(draw.Power)
+	s.padding += float64(reserved - draw.Power)
+	s.unpublished += float64(max(0, limit.Power-published))
+	if !isWorkWaiting {
+		s.idle += float64(free)
+		return
+	}
+	usable := min(free, step.Free().Heat)
+	s.fragmented += float64(usable)
+	s.heatBound += float64(free - usable)
+}
+
+func (s *statistics) newReport(bound scenario.Bound, greedyWattSeconds float64) *Report {
+	report := s.Report
+	report.Bound, report.IgnoredFaults = bound, s.ignoredFaultCount
+	report.Goodput = (&mean{s.GoodputWattSeconds, bound.WattSeconds}).getShare()
+	report.GreedyGoodput = (&mean{greedyWattSeconds, bound.WattSeconds}).getShare()
+	budget, finished := cmp.Or(s.budget, 1), s.GoodputWattSeconds/cmp.Or(bound.Budget, 1)
+	report.BudgetUse = BudgetUse{
+		Finished: finished, Unfinished: max(0, s.drawn/budget-finished), Padding: s.padding / budget, Unpublished: s.unpublished / budget,
+		HeatBound: s.heatBound / budget, Fragmented: s.fragmented / budget, Idle: s.idle / budget,
+	}
+	report.ReservedDeferralShare, report.WindowsKeptShare = s.reservedDeferrals.getShare(), s.windows.getShare()
+	report.AcceptedFinishShare, report.CriticalFinishShare = s.accepted.getShare(), s.critical.getShare()
+	report.FinishedByPriority, report.FinishedBySize = s.byPriority.getShares(), s.bySize.getShares()
+	report.WorstTenantShare = 1
+	for tenant, finished := range s.byTenant {
+		if s.tenantTaskCounts[tenant] >= minTenantTasks {
+			report.WorstTenantShare = min(report.WorstTenantShare, finished.getShare())
+		}
+	}
+	report.DecisionsPerTask, report.MovesPerTask = s.decisions.getValue(), s.moves.getValue()
+	report.MeanSecondsToStart, report.MeanRejectionNoticeSeconds = s.startDelays.getValue(), s.rejectionNotices.getValue()
+	report.PlannerMicrosecondsPerTask = float64(s.plannerTime.Microseconds()) / float64(max(1, s.TaskCount))
+	return &report
+}
