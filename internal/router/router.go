@@ -3,15 +3,16 @@
 package router
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"log/slog"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/shard"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -28,7 +29,8 @@ type Config struct {
 	// FindAddress returns the address at which agents reach the named server.
 	FindAddress func(serverName string) string
 	// AuthorizeAgent checks that the peer of ctx may act for the cell, and
-	// returns the shard that owns the platform. Its error is a gRPC status.
+	// returns the shard that owns the platform. For LocatePlatforms, cell is
+	// empty and any agent passes. Its error is a gRPC status.
 	AuthorizeAgent func(ctx context.Context, cell, platform string) (shardID uint32, err error)
 	// Metrics, if set, receives the metrics of the hosted replicas.
 	Metrics prometheus.Registerer
@@ -39,52 +41,75 @@ type Config struct {
 // Router hosts a server's replicas and routes calls to each shard's leader.
 // Its methods are safe for concurrent use, and the errors of Execute,
 // ExecuteBatch, Query and Watch are gRPC statuses.
-type Router struct{}
+type Router struct {
+	config Config
+	// lifetime ends with Close.
+	lifetime context.Context
+	end      context.CancelFunc
+
+	routes sync.Map // shard ID -> *route
+	links  sync.Map // linkKey -> *link
+}
 
 // New returns a router that hosts no replica.
-func New(config Config) *Router { return &Router{} }
-
-// RegisterPeerService registers shardpb.PeerService. The caller restricts it to servers.
-func (r *Router) RegisterPeerService(registrar grpc.ServiceRegistrar) {}
-
-// RegisterAgentService registers the agents' session service.
-func (r *Router) RegisterAgentService(registrar grpc.ServiceRegistrar) {}
-
-// OpenShard starts a replica, unless the shard already has one here.
-func (r *Router) OpenShard(config shard.Config) error { return errors.ErrUnsupported }
-
-// Replica returns the local replica of a shard, or nil.
-func (r *Router) Replica(shardID uint32) *shard.Replica { return nil }
-
-// ListShards returns the shards that have a replica here, in ascending order.
-func (r *Router) ListShards() []uint32 { return nil }
-
-// DeleteShard stops the local replica of a shard and erases its directory.
-func (r *Router) DeleteShard(shardID uint32) error { return errors.ErrUnsupported }
-
-// Close stops every replica.
-func (r *Router) Close() error { return nil }
+func New(config Config) *Router {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &Router{config: config}
+	r.lifetime, r.end = context.WithCancel(context.Background())
+	if config.Metrics != nil {
+		config.Metrics.MustRegister(newCollector(r))
+	}
+	return r
+}
 
 // Execute runs one command; see ExecuteBatch.
 func (r *Router) Execute(ctx context.Context, shardID uint32, command *ledgerpb.Command) (*ledgerpb.Result, error) {
-	return nil, errors.ErrUnsupported
+	results, err := r.ExecuteBatch(ctx, shardID, []*ledgerpb.Command{command})
+	if err != nil {
+		return nil, err
+	}
+	return results[0], nil
 }
 
 // ExecuteBatch returns the committed result of each command. Overload is the
 // result REFUSAL_EXHAUSTED. After a failover it sends the commands again, so
 // one may run twice. Commands and results must not be modified afterwards.
 func (r *Router) ExecuteBatch(ctx context.Context, shardID uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
-	return nil, errors.ErrUnsupported
+	answer, err := r.routeCall(ctx, &shardpb.Call{Shard: shardID, Commands: commands})
+	return answer.GetResults(), err
 }
 
 // Query runs a linearizable read.
 func (r *Router) Query(ctx context.Context, shardID uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
-	return nil, errors.ErrUnsupported
+	answer, err := r.routeCall(ctx, &shardpb.Call{Shard: shardID, Query: query})
+	return answer.GetQuery(), err
 }
 
 // Watch passes the changes after request.After to deliver, in order and
 // without gaps, until ctx ends or an error occurs. It also delivers a result
 // without transactions about once a second. An expired cursor is codes.OutOfRange.
 func (r *Router) Watch(ctx context.Context, shardID uint32, request *shardpb.WatchRequest, deliver func(*shardpb.WatchResult) error) error {
-	return errors.ErrUnsupported
+	for after := request.After; ; {
+		poll := &shardpb.WatchRequest{After: after, Tasks: request.Tasks, Cells: request.Cells, Settings: request.Settings}
+		answer, err := r.routeCall(ctx, &shardpb.Call{Shard: shardID, Watch: poll})
+		if err != nil {
+			return err
+		}
+		after = answer.Watch.GetSequence()
+		if err := deliver(answer.Watch); err != nil {
+			return err
+		}
+	}
+}
+
+// sleepUntil waits for the duration or for a channel to close, and reports whether ctx is still live.
+func sleepUntil(ctx context.Context, duration time.Duration, interrupt <-chan struct{}) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-interrupt:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
 }

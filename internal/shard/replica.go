@@ -1,12 +1,26 @@
-// Package shard joins the planner, the ledger, the store and consensus.
 package shard
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+const (
+	logDirectoryName   = "log"
+	storeDirectoryName = "store"
+	inboxCapacity      = 4096
+	statsInterval      = 100 * time.Millisecond
 )
 
 // Config configures one replica of a shard.
@@ -17,6 +31,8 @@ type Config struct {
 	Host      *consensus.Host
 	// ForceRecovery is passed to consensus.GroupConfig.
 	ForceRecovery bool
+	// FeedBytes is passed to store.Config.
+	FeedBytes int64
 	// FS holds the store. The default is vfs.Default.
 	FS vfs.FS
 	// Logger defaults to slog.Default().
@@ -26,11 +42,214 @@ type Config struct {
 // Bootstrap creates a replica of a new shard in directory. Call it once for
 // each of voters, with the same voters.
 func Bootstrap(fs vfs.FS, directory string, voters []string) error {
-	return consensus.Bootstrap(fs, fs.PathJoin(directory, "log"), voters)
+	return consensus.Bootstrap(fs, fs.PathJoin(directory, logDirectoryName), voters)
 }
 
-// Replica is a running replica of a shard.
-type Replica struct{ group *consensus.Group }
+// Replica runs a Core on its own goroutine. Its methods are safe for concurrent
+// use. Those of a stopped replica return ErrNotLeader.
+type Replica struct {
+	config Config
+	core   *Core
+	group  *consensus.Group
+	store  *store.Store
+
+	// inbox holds functions to run on the core's goroutine.
+	inbox   chan func()
+	wake    chan struct{}
+	stop    context.CancelFunc
+	stopped chan struct{}
+	// err is why the replica stopped by itself. It is set before stopped is closed.
+	err error
+
+	view  atomic.Pointer[LeaderView]
+	stats atomic.Pointer[Stats]
+}
+
+// LeaderView is a Leadership, with a channel that is closed when it is outdated.
+type LeaderView struct {
+	Leadership
+	Changed chan struct{}
+}
+
+// Open starts a replica. If its directory is empty or its store is damaged, it catches up from its peers.
+func Open(config Config) (*Replica, error) {
+	config.FS = cmp.Or(config.FS, vfs.Default)
+	config.Logger = cmp.Or(config.Logger, slog.Default()).With("shard", config.ID)
+	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	err := r.openCore()
+	if errors.Is(err, store.ErrCorrupt) {
+		err = r.openCore()
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.group, err = config.Host.OpenGroup(consensus.GroupConfig{
+		ID:            consensus.GroupID(config.ID),
+		Directory:     config.FS.PathJoin(config.Directory, logDirectoryName),
+		Durable:       r.core.AppliedPosition(),
+		Snapshots:     r.store,
+		ForceRecovery: config.ForceRecovery,
+	})
+	if err != nil {
+		return nil, errors.Join(err, r.store.Close())
+	}
+	r.core.SetLog(r.group)
+	r.view.Store(&LeaderView{Changed: make(chan struct{})})
+	r.stats.Store(new(r.core.Stats()))
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop = stop
+	go func() {
+		r.err = r.run(ctx)
+		r.core.Stop()
+		r.publishLeadership(Leadership{})
+		close(r.stopped)
+	}()
+	return r, nil
+}
+
+func (r *Replica) openCore() (err error) {
+	r.store, err = store.Open(store.Config{
+		FS:        r.config.FS,
+		Directory: r.config.FS.PathJoin(r.config.Directory, storeDirectoryName),
+		FeedBytes: r.config.FeedBytes,
+		Logger:    r.config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	if r.core, err = NewCore(r.store, r.config.Logger); err != nil {
+		return errors.Join(err, r.store.Err(), r.store.Close())
+	}
+	return nil
+}
 
 // Group returns the replica's Raft group, for status and membership changes.
 func (r *Replica) Group() *consensus.Group { return r.group }
+
+// Store returns the replica's store, for reading only.
+func (r *Replica) Store() *store.Store { return r.store }
+
+// LeaderView returns what the replica knows about the leader.
+func (r *Replica) LeaderView() *LeaderView { return r.view.Load() }
+
+// Stats returns figures that are at most a fraction of a second old.
+func (r *Replica) Stats() Stats { return *r.stats.Load() }
+
+// Stopped is closed when the replica has failed or was closed.
+func (r *Replica) Stopped() <-chan struct{} { return r.stopped }
+
+// Close stops the replica. Its error includes the failure that stopped it earlier, if any.
+func (r *Replica) Close() error {
+	r.stop()
+	<-r.stopped
+	return errors.Join(r.err, r.group.Close(), r.store.Close())
+}
+
+func (r *Replica) run(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var statsTime time.Time
+	for ctx.Err() == nil {
+		for range len(r.inbox) {
+			(<-r.inbox)()
+		}
+		if err := r.core.Step(); err != nil {
+			return err
+		}
+		r.publishLeadership(r.core.Leadership())
+		if time.Since(statsTime) >= statsInterval {
+			statsTime = time.Now()
+			r.stats.Store(new(r.core.Stats()))
+		}
+		wakeTime := r.core.NextWakeTime()
+		if wakeTime == 0 {
+			continue
+		}
+		timer.Reset(min(time.UnixMilli(wakeTime).Sub(r.group.Now()), maintenanceInterval*time.Millisecond))
+		select {
+		case input := <-r.inbox:
+			input()
+		case <-r.group.EventsReady():
+		case <-r.wake:
+		case <-timer.C:
+		case <-r.store.Stopped():
+			return r.store.Err()
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (r *Replica) publishLeadership(leadership Leadership) {
+	if view := r.view.Load(); view.Leadership != leadership {
+		r.view.Store(&LeaderView{leadership, make(chan struct{})})
+		close(view.Changed)
+	}
+}
+
+// post runs input on the core's goroutine, unless the replica stops first.
+func (r *Replica) post(ctx context.Context, input func()) error {
+	select {
+	case r.inbox <- input:
+		return nil
+	default:
+	}
+	select {
+	case r.inbox <- input:
+		return nil
+	case <-r.stopped:
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// postAndWait posts input, and returns the error that it sends to done.
+func (r *Replica) postAndWait(ctx context.Context, input func(), done <-chan error) error {
+	if err := r.post(ctx, input); err != nil {
+		return err
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-r.stopped:
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Execute returns the committed result of each command; see Core.Submit.
+func (r *Replica) Execute(ctx context.Context, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
+	if r.LeaderView().Term == 0 {
+		return nil, ErrNotLeader
+	}
+	var lookup *store.Lookup
+	keys := ListRequestKeys(commands)
+	if slices.ContainsFunc(keys, func(key store.RequestKey) bool { return key != store.RequestKey{} }) {
+		var err error
+		if lookup, err = r.store.FindFinishedTasks(keys); err != nil {
+			return nil, r.convertStoreError(err)
+		}
+	}
+	var results []*ledgerpb.Result
+	done := make(chan error, 1)
+	err := r.postAndWait(ctx, func() {
+		r.core.Submit(commands, lookup, func(committed []*ledgerpb.Result, err error) {
+			results = committed
+			done <- err
+		})
+	}, done)
+	if err != nil {
+		return nil, err
+	}
+	return results, nil
+}
+
+// convertStoreError turns the failure of this replica's store into a reason to try another replica.
+func (r *Replica) convertStoreError(err error) error {
+	if err != nil && r.store.Err() != nil {
+		return ErrNotLeader
+	}
+	return err
+}

@@ -22,27 +22,27 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ExecuteRequest struct {
+type ForwardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ExecuteRequest) Reset() {
-	*x = ExecuteRequest{}
+func (x *ForwardRequest) Reset() {
+	*x = ForwardRequest{}
 	mi := &file_shard_shardpb_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ExecuteRequest) String() string {
+func (x *ForwardRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ExecuteRequest) ProtoMessage() {}
+func (*ForwardRequest) ProtoMessage() {}
 
-func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
+func (x *ForwardRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_shard_shardpb_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -54,30 +54,78 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
-func (*ExecuteRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ForwardRequest.ProtoReflect.Descriptor instead.
+func (*ForwardRequest) Descriptor() ([]byte, []int) {
 	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *ExecuteRequest) GetCalls() []*Call {
+func (x *ForwardRequest) GetCalls() []*Call {
 	if x != nil {
 		return x.Calls
 	}
 	return nil
 }
 
-type Call struct {
+type ForwardResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Commands      []*ledgerpb.Command    `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardResponse) Reset() {
+	*x = ForwardResponse{}
+	mi := &file_shard_shardpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardResponse) ProtoMessage() {}
+
+func (x *ForwardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_shardpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardResponse.ProtoReflect.Descriptor instead.
+func (*ForwardResponse) Descriptor() ([]byte, []int) {
+	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ForwardResponse) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// Call holds a query, a watch request or commands.
+type Call struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard    uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Commands []*ledgerpb.Command    `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	Query    *Query                 `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	// Answered with the next changes, or with none after about a second.
+	Watch         *WatchRequest `protobuf:"bytes,5,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[1]
+	mi := &file_shard_shardpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +137,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[1]
+	mi := &file_shard_shardpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +150,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Call) GetId() uint64 {
@@ -126,56 +174,31 @@ func (x *Call) GetCommands() []*ledgerpb.Command {
 	return nil
 }
 
-type ExecuteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExecuteResponse) Reset() {
-	*x = ExecuteResponse{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExecuteResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExecuteResponse) ProtoMessage() {}
-
-func (x *ExecuteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[2]
+func (x *Call) GetQuery() *Query {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExecuteResponse.ProtoReflect.Descriptor instead.
-func (*ExecuteResponse) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ExecuteResponse) GetAnswers() []*Answer {
-	if x != nil {
-		return x.Answers
+		return x.Query
 	}
 	return nil
 }
 
-// Answer has either one result for each command of the call, or a redirect.
+func (x *Call) GetWatch() *WatchRequest {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
+// Answer holds the call's result, a redirect or an error.
 type Answer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Results       []*ledgerpb.Result     `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
-	Redirect      *Redirect              `protobuf:"bytes,3,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Results  []*ledgerpb.Result     `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	Query    *QueryResult           `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	Watch    *WatchResult           `protobuf:"bytes,4,opt,name=watch,proto3" json:"watch,omitempty"`
+	Redirect *Redirect              `protobuf:"bytes,5,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	// A gRPC status code.
+	ErrorCode     uint32 `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage  string `protobuf:"bytes,7,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +247,20 @@ func (x *Answer) GetResults() []*ledgerpb.Result {
 	return nil
 }
 
+func (x *Answer) GetQuery() *QueryResult {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *Answer) GetWatch() *WatchResult {
+	if x != nil {
+		return x.Watch
+	}
+	return nil
+}
+
 func (x *Answer) GetRedirect() *Redirect {
 	if x != nil {
 		return x.Redirect
@@ -231,7 +268,21 @@ func (x *Answer) GetRedirect() *Redirect {
 	return nil
 }
 
-// Redirect means that the server does not lead the shard.
+func (x *Answer) GetErrorCode() uint32 {
+	if x != nil {
+		return x.ErrorCode
+	}
+	return 0
+}
+
+func (x *Answer) GetErrorMessage() string {
+	if x != nil {
+		return x.ErrorMessage
+	}
+	return ""
+}
+
+// Redirect means that the server cannot serve the call, and that another may.
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the server knows no leader.
@@ -277,249 +328,34 @@ func (x *Redirect) GetLeader() string {
 	return ""
 }
 
-type PeerQueryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Query         *Query                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerQueryRequest) Reset() {
-	*x = PeerQueryRequest{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerQueryRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerQueryRequest) ProtoMessage() {}
-
-func (x *PeerQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerQueryRequest.ProtoReflect.Descriptor instead.
-func (*PeerQueryRequest) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *PeerQueryRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *PeerQueryRequest) GetQuery() *Query {
-	if x != nil {
-		return x.Query
-	}
-	return nil
-}
-
-type PeerQueryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        *QueryResult           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Redirect      *Redirect              `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PeerQueryResponse) Reset() {
-	*x = PeerQueryResponse{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PeerQueryResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PeerQueryResponse) ProtoMessage() {}
-
-func (x *PeerQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PeerQueryResponse.ProtoReflect.Descriptor instead.
-func (*PeerQueryResponse) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *PeerQueryResponse) GetResult() *QueryResult {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *PeerQueryResponse) GetRedirect() *Redirect {
-	if x != nil {
-		return x.Redirect
-	}
-	return nil
-}
-
-type PollRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Watch         *WatchRequest          `protobuf:"bytes,2,opt,name=watch,proto3" json:"watch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PollRequest) Reset() {
-	*x = PollRequest{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PollRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PollRequest) ProtoMessage() {}
-
-func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
-func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *PollRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *PollRequest) GetWatch() *WatchRequest {
-	if x != nil {
-		return x.Watch
-	}
-	return nil
-}
-
-type PollResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        *WatchResult           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Redirect      *Redirect              `protobuf:"bytes,2,opt,name=redirect,proto3" json:"redirect,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PollResponse) Reset() {
-	*x = PollResponse{}
-	mi := &file_shard_shardpb_peer_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PollResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PollResponse) ProtoMessage() {}
-
-func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_peer_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
-func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_peer_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *PollResponse) GetResult() *WatchResult {
-	if x != nil {
-		return x.Result
-	}
-	return nil
-}
-
-func (x *PollResponse) GetRedirect() *Redirect {
-	if x != nil {
-		return x.Redirect
-	}
-	return nil
-}
-
 var File_shard_shardpb_peer_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x18shard/shardpb/peer.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x19shard/shardpb/query.proto\"9\n" +
-	"\x0eExecuteRequest\x12'\n" +
-	"\x05calls\x18\x01 \x03(\v2\x11.umbra.shard.CallR\x05calls\"_\n" +
+	"\x0eForwardRequest\x12'\n" +
+	"\x05calls\x18\x01 \x03(\v2\x11.umbra.shard.CallR\x05calls\"@\n" +
+	"\x0fForwardResponse\x12-\n" +
+	"\aanswers\x18\x01 \x03(\v2\x13.umbra.shard.AnswerR\aanswers\"\xba\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
-	"\bcommands\x18\x03 \x03(\v2\x15.umbra.ledger.CommandR\bcommands\"@\n" +
-	"\x0fExecuteResponse\x12-\n" +
-	"\aanswers\x18\x01 \x03(\v2\x13.umbra.shard.AnswerR\aanswers\"{\n" +
+	"\bcommands\x18\x03 \x03(\v2\x15.umbra.ledger.CommandR\bcommands\x12(\n" +
+	"\x05query\x18\x04 \x01(\v2\x12.umbra.shard.QueryR\x05query\x12/\n" +
+	"\x05watch\x18\x05 \x01(\v2\x19.umbra.shard.WatchRequestR\x05watch\"\x9f\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
-	"\aresults\x18\x02 \x03(\v2\x14.umbra.ledger.ResultR\aresults\x121\n" +
-	"\bredirect\x18\x03 \x01(\v2\x15.umbra.shard.RedirectR\bredirect\"\"\n" +
+	"\aresults\x18\x02 \x03(\v2\x14.umbra.ledger.ResultR\aresults\x12.\n" +
+	"\x05query\x18\x03 \x01(\v2\x18.umbra.shard.QueryResultR\x05query\x12.\n" +
+	"\x05watch\x18\x04 \x01(\v2\x18.umbra.shard.WatchResultR\x05watch\x121\n" +
+	"\bredirect\x18\x05 \x01(\v2\x15.umbra.shard.RedirectR\bredirect\x12\x1d\n" +
+	"\n" +
+	"error_code\x18\x06 \x01(\rR\terrorCode\x12#\n" +
+	"\rerror_message\x18\a \x01(\tR\ferrorMessage\"\"\n" +
 	"\bRedirect\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"R\n" +
-	"\x10PeerQueryRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12(\n" +
-	"\x05query\x18\x02 \x01(\v2\x12.umbra.shard.QueryR\x05query\"x\n" +
-	"\x11PeerQueryResponse\x120\n" +
-	"\x06result\x18\x01 \x01(\v2\x18.umbra.shard.QueryResultR\x06result\x121\n" +
-	"\bredirect\x18\x02 \x01(\v2\x15.umbra.shard.RedirectR\bredirect\"T\n" +
-	"\vPollRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12/\n" +
-	"\x05watch\x18\x02 \x01(\v2\x19.umbra.shard.WatchRequestR\x05watch\"s\n" +
-	"\fPollResponse\x120\n" +
-	"\x06result\x18\x01 \x01(\v2\x18.umbra.shard.WatchResultR\x06result\x121\n" +
-	"\bredirect\x18\x02 \x01(\v2\x15.umbra.shard.RedirectR\bredirect2\xdc\x01\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader2W\n" +
 	"\vPeerService\x12H\n" +
-	"\aExecute\x12\x1b.umbra.shard.ExecuteRequest\x1a\x1c.umbra.shard.ExecuteResponse(\x010\x01\x12F\n" +
-	"\x05Query\x12\x1d.umbra.shard.PeerQueryRequest\x1a\x1e.umbra.shard.PeerQueryResponse\x12;\n" +
-	"\x04Poll\x12\x18.umbra.shard.PollRequest\x1a\x19.umbra.shard.PollResponseB8Z6github.com/kobalt-orbital/umbra/internal/shard/shardpbb\x06proto3"
+	"\aForward\x12\x1b.umbra.shard.ForwardRequest\x1a\x1c.umbra.shard.ForwardResponse(\x010\x01B8Z6github.com/kobalt-orbital/umbra/internal/shard/shardpbb\x06proto3"
 
 var (
 	file_shard_shardpb_peer_proto_rawDescOnce sync.Once
@@ -533,47 +369,37 @@ func file_shard_shardpb_peer_proto_rawDescGZIP() []byte {
 	return file_shard_shardpb_peer_proto_rawDescData
 }
 
-var file_shard_shardpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_shard_shardpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_shard_shardpb_peer_proto_goTypes = []any{
-	(*ExecuteRequest)(nil),    // 0: umbra.shard.ExecuteRequest
-	(*Call)(nil),              // 1: umbra.shard.Call
-	(*ExecuteResponse)(nil),   // 2: umbra.shard.ExecuteResponse
-	(*Answer)(nil),            // 3: umbra.shard.Answer
-	(*Redirect)(nil),          // 4: umbra.shard.Redirect
-	(*PeerQueryRequest)(nil),  // 5: umbra.shard.PeerQueryRequest
-	(*PeerQueryResponse)(nil), // 6: umbra.shard.PeerQueryResponse
-	(*PollRequest)(nil),       // 7: umbra.shard.PollRequest
-	(*PollResponse)(nil),      // 8: umbra.shard.PollResponse
-	(*ledgerpb.Command)(nil),  // 9: umbra.ledger.Command
-	(*ledgerpb.Result)(nil),   // 10: umbra.ledger.Result
-	(*Query)(nil),             // 11: umbra.shard.Query
-	(*QueryResult)(nil),       // 12: umbra.shard.QueryResult
-	(*WatchRequest)(nil),      // 13: umbra.shard.WatchRequest
-	(*WatchResult)(nil),       // 14: umbra.shard.WatchResult
+	(*ForwardRequest)(nil),   // 0: umbra.shard.ForwardRequest
+	(*ForwardResponse)(nil),  // 1: umbra.shard.ForwardResponse
+	(*Call)(nil),             // 2: umbra.shard.Call
+	(*Answer)(nil),           // 3: umbra.shard.Answer
+	(*Redirect)(nil),         // 4: umbra.shard.Redirect
+	(*ledgerpb.Command)(nil), // 5: umbra.ledger.Command
+	(*Query)(nil),            // 6: umbra.shard.Query
+	(*WatchRequest)(nil),     // 7: umbra.shard.WatchRequest
+	(*ledgerpb.Result)(nil),  // 8: umbra.ledger.Result
+	(*QueryResult)(nil),      // 9: umbra.shard.QueryResult
+	(*WatchResult)(nil),      // 10: umbra.shard.WatchResult
 }
 var file_shard_shardpb_peer_proto_depIdxs = []int32{
-	1,  // 0: umbra.shard.ExecuteRequest.calls:type_name -> umbra.shard.Call
-	9,  // 1: umbra.shard.Call.commands:type_name -> umbra.ledger.Command
-	3,  // 2: umbra.shard.ExecuteResponse.answers:type_name -> umbra.shard.Answer
-	10, // 3: umbra.shard.Answer.results:type_name -> umbra.ledger.Result
-	4,  // 4: umbra.shard.Answer.redirect:type_name -> umbra.shard.Redirect
-	11, // 5: umbra.shard.PeerQueryRequest.query:type_name -> umbra.shard.Query
-	12, // 6: umbra.shard.PeerQueryResponse.result:type_name -> umbra.shard.QueryResult
-	4,  // 7: umbra.shard.PeerQueryResponse.redirect:type_name -> umbra.shard.Redirect
-	13, // 8: umbra.shard.PollRequest.watch:type_name -> umbra.shard.WatchRequest
-	14, // 9: umbra.shard.PollResponse.result:type_name -> umbra.shard.WatchResult
-	4,  // 10: umbra.shard.PollResponse.redirect:type_name -> umbra.shard.Redirect
-	0,  // 11: umbra.shard.PeerService.Execute:input_type -> umbra.shard.ExecuteRequest
-	5,  // 12: umbra.shard.PeerService.Query:input_type -> umbra.shard.PeerQueryRequest
-	7,  // 13: umbra.shard.PeerService.Poll:input_type -> umbra.shard.PollRequest
-	2,  // 14: umbra.shard.PeerService.Execute:output_type -> umbra.shard.ExecuteResponse
-	6,  // 15: umbra.shard.PeerService.Query:output_type -> umbra.shard.PeerQueryResponse
-	8,  // 16: umbra.shard.PeerService.Poll:output_type -> umbra.shard.PollResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	2,  // 0: umbra.shard.ForwardRequest.calls:type_name -> umbra.shard.Call
+	3,  // 1: umbra.shard.ForwardResponse.answers:type_name -> umbra.shard.Answer
+	5,  // 2: umbra.shard.Call.commands:type_name -> umbra.ledger.Command
+	6,  // 3: umbra.shard.Call.query:type_name -> umbra.shard.Query
+	7,  // 4: umbra.shard.Call.watch:type_name -> umbra.shard.WatchRequest
+	8,  // 5: umbra.shard.Answer.results:type_name -> umbra.ledger.Result
+	9,  // 6: umbra.shard.Answer.query:type_name -> umbra.shard.QueryResult
+	10, // 7: umbra.shard.Answer.watch:type_name -> umbra.shard.WatchResult
+	4,  // 8: umbra.shard.Answer.redirect:type_name -> umbra.shard.Redirect
+	0,  // 9: umbra.shard.PeerService.Forward:input_type -> umbra.shard.ForwardRequest
+	1,  // 10: umbra.shard.PeerService.Forward:output_type -> umbra.shard.ForwardResponse
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_peer_proto_init() }
@@ -588,7 +414,7 @@ func file_shard_shardpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_shardpb_peer_proto_rawDesc), len(file_shard_shardpb_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,9 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	PeerService_Execute_FullMethodName = "/umbra.shard.PeerService/Execute"
-	PeerService_Query_FullMethodName   = "/umbra.shard.PeerService/Query"
-	PeerService_Poll_FullMethodName    = "/umbra.shard.PeerService/Poll"
+	PeerService_Forward_FullMethodName = "/umbra.shard.PeerService/Forward"
 )
 
 // PeerServiceClient is the client API for PeerService service.
@@ -30,11 +28,9 @@ const (
 //
 // PeerService lets a server use a replica on another server. Only servers may call it.
 type PeerServiceClient interface {
-	// Execute answers each call once, in any order.
-	Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ExecuteRequest, ExecuteResponse], error)
-	Query(ctx context.Context, in *PeerQueryRequest, opts ...grpc.CallOption) (*PeerQueryResponse, error)
-	// Poll returns the next changes of a watch, or none after about a second.
-	Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*PollResponse, error)
+	// Forward answers each call once, in any order. The server sends a response,
+	// empty if need be, every 100 ms.
+	Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardRequest, ForwardResponse], error)
 }
 
 type peerServiceClient struct {
@@ -45,38 +41,18 @@ func NewPeerServiceClient(cc grpc.ClientConnInterface) PeerServiceClient {
 	return &peerServiceClient{cc}
 }
 
-func (c *peerServiceClient) Execute(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ExecuteRequest, ExecuteResponse], error) {
+func (c *peerServiceClient) Forward(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ForwardRequest, ForwardResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &PeerService_ServiceDesc.Streams[0], PeerService_Execute_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &PeerService_ServiceDesc.Streams[0], PeerService_Forward_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[ExecuteRequest, ExecuteResponse]{ClientStream: stream}
+	x := &grpc.GenericClientStream[ForwardRequest, ForwardResponse]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type PeerService_ExecuteClient = grpc.BidiStreamingClient[ExecuteRequest, ExecuteResponse]
-
-func (c *peerServiceClient) Query(ctx context.Context, in *PeerQueryRequest, opts ...grpc.CallOption) (*PeerQueryResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PeerQueryResponse)
-	err := c.cc.Invoke(ctx, PeerService_Query_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *peerServiceClient) Poll(ctx context.Context, in *PollRequest, opts ...grpc.CallOption) (*PollResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(PollResponse)
-	err := c.cc.Invoke(ctx, PeerService_Poll_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
+type PeerService_ForwardClient = grpc.BidiStreamingClient[ForwardRequest, ForwardResponse]
 
 // PeerServiceServer is the server API for PeerService service.
 // All implementations must embed UnimplementedPeerServiceServer
@@ -84,11 +60,9 @@ func (c *peerServiceClient) Poll(ctx context.Context, in *PollRequest, opts ...g
 //
 // PeerService lets a server use a replica on another server. Only servers may call it.
 type PeerServiceServer interface {
-	// Execute answers each call once, in any order.
-	Execute(grpc.BidiStreamingServer[ExecuteRequest, ExecuteResponse]) error
-	Query(context.Context, *PeerQueryRequest) (*PeerQueryResponse, error)
-	// Poll returns the next changes of a watch, or none after about a second.
-	Poll(context.Context, *PollRequest) (*PollResponse, error)
+	// Forward answers each call once, in any order. The server sends a response,
+	// empty if need be, every 100 ms.
+	Forward(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error
 	mustEmbedUnimplementedPeerServiceServer()
 }
 
@@ -99,14 +73,8 @@ type PeerServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServiceServer struct{}
 
-func (UnimplementedPeerServiceServer) Execute(grpc.BidiStreamingServer[ExecuteRequest, ExecuteResponse]) error {
-	return status.Error(codes.Unimplemented, "method Execute not implemented")
-}
-func (UnimplementedPeerServiceServer) Query(context.Context, *PeerQueryRequest) (*PeerQueryResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Query not implemented")
-}
-func (UnimplementedPeerServiceServer) Poll(context.Context, *PollRequest) (*PollResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Poll not implemented")
+func (UnimplementedPeerServiceServer) Forward(grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]) error {
+	return status.Error(codes.Unimplemented, "method Forward not implemented")
 }
 func (UnimplementedPeerServiceServer) mustEmbedUnimplementedPeerServiceServer() {}
 func (UnimplementedPeerServiceServer) testEmbeddedByValue()                     {}
@@ -129,48 +97,12 @@ func RegisterPeerServiceServer(s grpc.ServiceRegistrar, srv PeerServiceServer) {
 	s.RegisterService(&PeerService_ServiceDesc, srv)
 }
 
-func _PeerService_Execute_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(PeerServiceServer).Execute(&grpc.GenericServerStream[ExecuteRequest, ExecuteResponse]{ServerStream: stream})
+func _PeerService_Forward_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(PeerServiceServer).Forward(&grpc.GenericServerStream[ForwardRequest, ForwardResponse]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type PeerService_ExecuteServer = grpc.BidiStreamingServer[ExecuteRequest, ExecuteResponse]
-
-func _PeerService_Query_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PeerQueryRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(PeerServiceServer).Query(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: PeerService_Query_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServiceServer).Query(ctx, req.(*PeerQueryRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _PeerService_Poll_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PollRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(PeerServiceServer).Poll(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: PeerService_Poll_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(PeerServiceServer).Poll(ctx, req.(*PollRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
+type PeerService_ForwardServer = grpc.BidiStreamingServer[ForwardRequest, ForwardResponse]
 
 // PeerService_ServiceDesc is the grpc.ServiceDesc for PeerService service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -178,20 +110,11 @@ func _PeerService_Poll_Handler(srv interface{}, ctx context.Context, dec func(in
 var PeerService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "umbra.shard.PeerService",
 	HandlerType: (*PeerServiceServer)(nil),
-	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "Query",
-			Handler:    _PeerService_Query_Handler,
-		},
-		{
-			MethodName: "Poll",
-			Handler:    _PeerService_Poll_Handler,
-		},
-	},
+	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
 		{
-			StreamName:    "Execute",
-			Handler:       _PeerService_Execute_Handler,
+			StreamName:    "Forward",
+			Handler:       _PeerService_Forward_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

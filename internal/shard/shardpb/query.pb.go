@@ -48,6 +48,7 @@ type Query struct {
 	//	*Query_Quotas
 	//	*Query_Usage
 	//	*Query_Audit
+	//	*Query_CellRecord
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -221,6 +222,15 @@ func (x *Query) GetAudit() int64 {
 	return 0
 }
 
+func (x *Query) GetCellRecord() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_CellRecord); ok {
+			return x.CellRecord
+		}
+	}
+	return ""
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -290,6 +300,11 @@ type Query_Audit struct {
 	Audit int64 `protobuf:"varint,15,opt,name=audit,proto3,oneof"`
 }
 
+type Query_CellRecord struct {
+	// cells, with only the record.
+	CellRecord string `protobuf:"bytes,16,opt,name=cell_record,json=cellRecord,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -315,6 +330,8 @@ func (*Query_Quotas) isQuery_Kind() {}
 func (*Query_Usage) isQuery_Kind() {}
 
 func (*Query_Audit) isQuery_Kind() {}
+
+func (*Query_CellRecord) isQuery_Kind() {}
 
 type ArtifactKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -807,7 +824,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\x82\x04\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xa5\x04\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -825,7 +842,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x06policy\x18\f \x01(\bH\x00R\x06policy\x12\x18\n" +
 	"\x06quotas\x18\r \x01(\tH\x00R\x06quotas\x12\x16\n" +
 	"\x05usage\x18\x0e \x01(\tH\x00R\x05usage\x12\x16\n" +
-	"\x05audit\x18\x0f \x01(\x03H\x00R\x05auditB\x06\n" +
+	"\x05audit\x18\x0f \x01(\x03H\x00R\x05audit\x12!\n" +
+	"\vcell_record\x18\x10 \x01(\tH\x00R\n" +
+	"cellRecordB\x06\n" +
 	"\x04kind\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
@@ -948,6 +967,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Quotas)(nil),
 		(*Query_Usage)(nil),
 		(*Query_Audit)(nil),
+		(*Query_CellRecord)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -97,10 +97,13 @@ type Progress struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Time     int64  `protobuf:"varint,5,opt,name=time,proto3" json:"time,omitempty"`
 	// The change feed holds every transaction after this sequence.
-	FeedFloor     uint64 `protobuf:"varint,6,opt,name=feed_floor,json=feedFloor,proto3" json:"feed_floor,omitempty"`
-	FeedBytes     int64  `protobuf:"varint,7,opt,name=feed_bytes,json=feedBytes,proto3" json:"feed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeedFloor uint64 `protobuf:"varint,6,opt,name=feed_floor,json=feedFloor,proto3" json:"feed_floor,omitempty"`
+	// The feed is discarded in segments. These are the last sequences of the
+	// full segments, and the size of the open one.
+	FeedSegmentEnds  []uint64 `protobuf:"varint,7,rep,packed,name=feed_segment_ends,json=feedSegmentEnds,proto3" json:"feed_segment_ends,omitempty"`
+	FeedSegmentBytes int64    `protobuf:"varint,8,opt,name=feed_segment_bytes,json=feedSegmentBytes,proto3" json:"feed_segment_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
@@ -175,9 +178,16 @@ func (x *Progress) GetFeedFloor() uint64 {
 	return 0
 }
 
-func (x *Progress) GetFeedBytes() int64 {
+func (x *Progress) GetFeedSegmentEnds() []uint64 {
 	if x != nil {
-		return x.FeedBytes
+		return x.FeedSegmentEnds
+	}
+	return nil
+}
+
+func (x *Progress) GetFeedSegmentBytes() int64 {
+	if x != nil {
+		return x.FeedSegmentBytes
 	}
 	return 0
 }
@@ -441,7 +451,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12=\n" +
-	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xc9\x01\n" +
+	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\x84\x02\n" +
 	"\bProgress\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -449,9 +459,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x05 \x01(\x03R\x04time\x12\x1d\n" +
 	"\n" +
-	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12\x1d\n" +
-	"\n" +
-	"feed_bytes\x18\a \x01(\x03R\tfeedBytes\"\xb2\x02\n" +
+	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
+	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
+	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\"\xb2\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +

@@ -1,0 +1,128 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// electionWait is how long a session waits for an election to end before it is redirected.
+const electionWait = 300 * time.Millisecond
+
+type agentService struct {
+	agentpb.UnimplementedAgentServiceServer
+	router *Router
+}
+
+// RegisterAgentService registers agentpb.AgentService. The caller restricts it to agents.
+func (r *Router) RegisterAgentService(registrar grpc.ServiceRegistrar) {
+	agentpb.RegisterAgentServiceServer(registrar, &agentService{router: r})
+}
+
+func (s *agentService) LocatePlatforms(ctx context.Context, request *agentpb.LocatePlatformsRequest) (*agentpb.LocatePlatformsResponse, error) {
+	response := &agentpb.LocatePlatformsResponse{}
+	for _, platform := range request.Platforms {
+		shardID, err := s.router.config.AuthorizeAgent(ctx, "", platform)
+		if err != nil {
+			return nil, err
+		}
+		response.Shards = append(response.Shards, shardID)
+	}
+	return response, nil
+}
+
+func (s *agentService) ResolveCell(ctx context.Context, request *agentpb.ResolveCellRequest) (*agentpb.ResolveCellResponse, error) {
+	if err := s.checkShard(request.Shard); err != nil {
+		return nil, err
+	}
+	result, err := s.router.Query(ctx, request.Shard, &shardpb.Query{Kind: &shardpb.Query_CellRecord{CellRecord: request.Cell}})
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Cells) == 0 || result.Cells[0].Record.Agent == nil {
+		return nil, status.Errorf(codes.NotFound, "cell=%q has not registered with shard %d", request.Cell, request.Shard)
+	}
+	return &agentpb.ResolveCellResponse{Address: result.Cells[0].Record.Agent.Address}, nil
+}
+
+func (s *agentService) checkShard(shardID uint32) error {
+	if len(s.router.config.ListReplicas(shardID)) == 0 {
+		return status.Errorf(codes.Unavailable, "shard %d is unknown to this server", shardID)
+	}
+	return nil
+}
+
+func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	shardID := first.Shard
+	if err := s.checkShard(shardID); err != nil {
+		return err
+	}
+	if replica := s.router.Replica(shardID); replica != nil {
+		s.waitForElection(stream.Context(), replica)
+		err := replica.ServeSession(stream, first, func(registration *ledgerpb.Registration) error {
+			return s.authorizeRegistration(stream.Context(), shardID, registration)
+		})
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if !errors.Is(err, shard.ErrNotLeader) {
+			return err
+		}
+	}
+	return stream.Send(&agentpb.SessionResponse{Redirect: &agentpb.Redirect{Address: s.findRedirectAddress(shardID)}})
+}
+
+// waitForElection returns when the replica is the ready leader or knows another.
+func (s *agentService) waitForElection(ctx context.Context, replica *shard.Replica) {
+	ctx, cancel := context.WithTimeout(ctx, electionWait)
+	defer cancel()
+	for view := replica.LeaderView(); view.Term == 0 && (view.Leader == "" || view.Leader == s.router.config.Name); view = replica.LeaderView() {
+		if !sleepUntil(ctx, electionWait, view.Changed) {
+			return
+		}
+	}
+}
+
+func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32, registration *ledgerpb.Registration) error {
+	if registration.Cell == "" || registration.Platform == "" || registration.Agent == nil {
+		return errors.New("a registration requires cell, platform and agent")
+	}
+	owner, err := s.router.config.AuthorizeAgent(ctx, registration.Cell, registration.Platform)
+	if err != nil {
+		return errors.New(status.Convert(err).Message())
+	}
+	if owner != shardID {
+		return fmt.Errorf("platform=%q belongs to shard %d, not %d", registration.Platform, owner, shardID)
+	}
+	return nil
+}
+
+// findRedirectAddress returns the address of the leader, or of a replica if this server is not one.
+func (s *agentService) findRedirectAddress(shardID uint32) string {
+	config := s.router.config
+	var target string
+	if replica := s.router.Replica(shardID); replica != nil {
+		target = replica.LeaderView().Leader
+	} else if replicas := config.ListReplicas(shardID); len(replicas) > 0 {
+		target = replicas[rand.IntN(len(replicas))]
+	}
+	if target == "" {
+		return ""
+	}
+	return config.FindAddress(target)
+}

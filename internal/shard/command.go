@@ -1,0 +1,195 @@
+package shard
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+const (
+	// maxQueueTime is how long a tenant's command may wait, in milliseconds.
+	// After that its client is better served by an overload refusal.
+	maxQueueTime = 1000
+	// A class's turn ends after maxTurnCommands, even if the clock stands still.
+	maxTurnCommands = 1024
+	// clockCheckInterval is the number of commands between two readings of the clock.
+	clockCheckInterval = 8
+)
+
+// call is a group of commands that are answered together.
+type call struct {
+	commands []*ledgerpb.Command
+	lookup   *store.Lookup
+	results  []*ledgerpb.Result
+	// remaining counts the commands without a result.
+	remaining   int
+	arrivalTime int64
+	// done is nil once it has run.
+	done func([]*ledgerpb.Result, error)
+	// session is set if the commands are its registrations.
+	session *Session
+}
+
+func (c *call) finish(err error) {
+	done := c.done
+	c.done, c.remaining = nil, 0
+	switch {
+	case done == nil:
+	case err != nil:
+		done(nil, err)
+	default:
+		done(c.results, nil)
+	}
+}
+
+// Submit queues commands, and calls done once: with their results when those
+// have committed, or with ErrNotLeader. A command that finds its queue full has
+// the result REFUSAL_EXHAUSTED. The commands of one tenant run in order.
+//
+// lookup is optional. It is the store's answer for ListRequestKeys(commands),
+// obtained on another goroutine so that Step need not read the store.
+func (c *Core) Submit(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*ledgerpb.Result, error)) {
+	c.enqueueCall(&call{commands: commands, lookup: lookup, done: done})
+}
+
+func (c *Core) enqueueCall(call *call) {
+	if !c.isLeader() {
+		call.finish(ErrNotLeader)
+		return
+	}
+	call.results, call.arrivalTime = make([]*ledgerpb.Result, len(call.commands)), c.getTime()
+	for index, command := range call.commands {
+		class, tenant := classifyCommand(command)
+		if c.queues[class].push(tenant, queuedCommand{call, index}) {
+			call.remaining++
+		} else {
+			call.results[index] = c.refuseOverload("its queue is full")
+		}
+	}
+	if call.remaining == 0 {
+		call.finish(nil)
+	} else if call.lookup != nil {
+		c.finished.retainFor(call)
+	}
+}
+
+func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
+	c.stats.OverloadRefusals++
+	return &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_EXHAUSTED, Message: "the shard is overloaded: " + cause}
+}
+
+// hasRoom reports whether the log and the store can take more work of the class.
+func (c *Core) hasRoom(class commandClass) bool {
+	limits := class.getLimits()
+	return c.countUncommitted() < limits.uncommittedTransactions && c.pipeline.proposedBytes < limits.uncommittedBytes &&
+		(class != classTenant || c.countUnwritten() < maxUnwrittenTransactions/2)
+}
+
+func (c *Core) runQueues() error {
+	for class := range classCount {
+		if class == classReport && c.hasRoom(class) {
+			if now := c.getTime(); c.planner.NextWakeTime() <= now {
+				c.planner.Tick(now)
+				c.collectChanges()
+			}
+		}
+		if err := c.runQueue(class); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runQueue executes the class's commands for one time slice.
+func (c *Core) runQueue(class commandClass) error {
+	queue := &c.queues[class]
+	if queue.length == 0 {
+		return nil
+	}
+	clock := c.log.Now()
+	sliceEnd := clock.Add(class.getLimits().timeSlice)
+	for count := 1; count <= maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count++ {
+		now := max(clock.UnixMilli(), c.state.Time())
+		if !c.hasRoom(class) {
+			c.refuseOverdue(class, now)
+			break
+		}
+		if err := c.runCommand(class, queue.pop(), now); err != nil {
+			return err
+		}
+		if count%clockCheckInterval == 0 {
+			clock = c.log.Now()
+		}
+	}
+	return nil
+}
+
+// refuseOverdue answers the tenants' commands that have waited too long behind a stalled log or store.
+func (c *Core) refuseOverdue(class commandClass, now int64) {
+	queue := &c.queues[class]
+	for class == classTenant && queue.length > 0 && now-queue.peek().call.arrivalTime > maxQueueTime {
+		c.setResult(queue.pop(), c.refuseOverload("the log or the store is stalled"))
+	}
+}
+
+func (c *Core) runCommand(class commandClass, queued queuedCommand, now int64) error {
+	call := queued.call
+	var result *ledgerpb.Result
+	switch {
+	case class == classTenant && now-call.arrivalTime > maxQueueTime:
+		result = c.refuseOverload("the command waited too long")
+	case call.session != nil && call.session.isClosed:
+		// The agent may have registered again since, under a newer boot_id.
+		result = &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_WRONG_STATE}
+	default:
+		command := call.commands[queued.index]
+		task, err := c.findFinishedTask(queued)
+		if err != nil {
+			call.finish(ErrNotLeader)
+			return err
+		}
+		c.stats.ExecutedCommands++
+		if task != nil {
+			result = answerFromFinishedTask(command, task)
+		} else {
+			result = c.planner.Execute(now, command)
+			c.collectChanges()
+		}
+	}
+	c.setResult(queued, result)
+	return nil
+}
+
+// setResult records a command's result. The call's reply joins the open stage with its last result.
+func (c *Core) setResult(queued queuedCommand, result *ledgerpb.Result) {
+	call := queued.call
+	call.results[queued.index] = result
+	if call.session != nil && result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
+		c.sessions.noteRegistered(call.session, call.commands[queued.index].GetRegister().Cell)
+	}
+	if call.remaining--; call.remaining == 0 {
+		c.pipeline.open.effects = append(c.pipeline.open.effects, call.finish)
+	}
+}
+
+// answerFromFinishedTask answers a command that names a finished task or a pointer, which the planner does not see.
+func answerFromFinishedTask(command *ledgerpb.Command, task *ledgerpb.Task) *ledgerpb.Result {
+	switch submit := command.GetSubmit(); {
+	case task.Status == ledgerpb.Status_STATUS_FORWARDED:
+	case submit != nil && !proto.Equal(submit.Spec, task.Spec):
+		return &ledgerpb.Result{
+			Refusal: ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
+			Message: fmt.Sprintf("request_id=%q was submitted with another spec", task.RequestId),
+		}
+	case command.GetApprove() != nil && !(command.GetApprove().Approved && task.Approved):
+		return &ledgerpb.Result{
+			Refusal: ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+			Message: fmt.Sprintf("request_id=%q has finished, and needs no approval", task.RequestId),
+			Task:    task,
+		}
+	}
+	return &ledgerpb.Result{Task: task}
+}

@@ -1,0 +1,124 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+// finishedTasks closes the gap between memory and the store.
+//
+// A task leaves the ledger when it finishes, and reaches the store later. A
+// caller's lookup is older still. So the core keeps every task that finished
+// after floor, and accepts a lookup that reflects at least floor: between them,
+// the ledger, this set and the lookup cover every request ID.
+type finishedTasks struct {
+	floor uint64
+	byKey map[store.RequestKey]*ledgerpb.Task
+	order fifo[finishedTask]
+	// nextFloor is the store's sequence at the last trim. Lagging by one trim
+	// keeps valid the lookups that are on their way to Submit.
+	nextFloor uint64
+	// calls have a lookup that must stay valid while their commands are queued.
+	calls []*call
+}
+
+type finishedTask struct {
+	sequence uint64
+	task     *ledgerpb.Task
+}
+
+func newFinishedTasks(sequence uint64) finishedTasks {
+	return finishedTasks{floor: sequence, nextFloor: sequence, byKey: map[store.RequestKey]*ledgerpb.Task{}}
+}
+
+func getTaskKey(task *ledgerpb.Task) store.RequestKey {
+	return store.RequestKey{Tenant: task.Tenant, RequestID: task.RequestId}
+}
+
+func (f *finishedTasks) add(transaction *ledgerpb.Transaction) {
+	for _, task := range transaction.Tasks {
+		if ledger.IsFinished(task) {
+			f.byKey[getTaskKey(task)] = task
+			f.order.push(finishedTask{transaction.Sequence, task})
+		}
+	}
+}
+
+func (f *finishedTasks) remove(task *ledgerpb.Task) {
+	if key := getTaskKey(task); f.byKey[key] == task {
+		delete(f.byKey, key)
+	}
+}
+
+func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) }
+
+// discardAfter forgets the tasks of reverted transactions.
+func (f *finishedTasks) discardAfter(sequence uint64) {
+	for f.order.count() > 0 && f.order.list()[f.order.count()-1].sequence > sequence {
+		f.remove(f.order.popLast().task)
+	}
+}
+
+// trim forgets the tasks that every valid lookup reflects.
+func (f *finishedTasks) trim(writtenSequence uint64) {
+	floor := f.nextFloor
+	f.calls = slices.DeleteFunc(f.calls, func(call *call) bool { return call.remaining <= 0 })
+	for _, call := range f.calls {
+		floor = min(floor, call.lookup.Sequence)
+	}
+	f.floor, f.nextFloor = max(f.floor, floor), writtenSequence
+	for f.order.count() > 0 && f.order.list()[0].sequence <= f.floor {
+		f.remove(f.order.pop().task)
+	}
+}
+
+// getRequestKey returns the task that the command names, or the zero key.
+func getRequestKey(command *ledgerpb.Command) store.RequestKey {
+	var key *ledgerpb.TaskKey
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Submit:
+		return store.RequestKey{Tenant: kind.Submit.GetTenant(), RequestID: kind.Submit.GetRequestId()}
+	case *ledgerpb.Command_Explain:
+		key = kind.Explain
+	case *ledgerpb.Command_Cancel:
+		key = kind.Cancel
+	case *ledgerpb.Command_Approve:
+		key = kind.Approve.GetKey()
+	}
+	return store.RequestKey{Tenant: key.GetTenant(), RequestID: key.GetRequestId()}
+}
+
+// ListRequestKeys returns the task that each command names, or the zero key.
+func ListRequestKeys(commands []*ledgerpb.Command) []store.RequestKey {
+	keys := make([]store.RequestKey, len(commands))
+	for index, command := range commands {
+		keys[index] = getRequestKey(command)
+	}
+	return keys
+}
+
+// findFinishedTask returns the finished task or pointer that the command names, or nil.
+func (c *Core) findFinishedTask(queued queuedCommand) (*ledgerpb.Task, error) {
+	key := getRequestKey(queued.call.commands[queued.index])
+	if key == (store.RequestKey{}) {
+		return nil, nil
+	}
+	task := c.finished.byKey[key]
+	if lookup := queued.call.lookup; task == nil && lookup != nil && lookup.Sequence >= c.finished.floor {
+		task = lookup.Tasks[queued.index]
+	} else if task == nil {
+		lookup, err := c.store.FindFinishedTasks([]store.RequestKey{key})
+		if err != nil {
+			return nil, err
+		}
+		task = lookup.Tasks[0]
+	}
+	// An earlier leader may have expired the request ID, and accepted it again.
+	if task != nil && c.state.FindTask(key.Tenant, key.RequestID) != nil {
+		return nil, nil
+	}
+	return task, nil
+}

@@ -1,0 +1,179 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+const (
+	defaultPageSize = 100
+	maxPageSize     = 1000
+)
+
+// Query runs a linearizable read. The part that needs live records runs on the
+// core's goroutine, and the part that needs the store on the caller's.
+func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.QueryResult, error) {
+	page := store.Page{Size: min(cmp.Or(max(0, int(query.PageSize)), defaultPageSize), maxPageSize), Token: query.PageToken}
+	result := &shardpb.QueryResult{}
+	isComplete := false
+	done := make(chan error, 1)
+	err := r.postAndWait(ctx, func() {
+		r.core.Read(func(state *ledger.State, now int64) {
+			result.Sequence, result.Time = state.Sequence(), now
+			isComplete = queryState(state, query, page, result)
+		}, func(err error) { done <- err })
+	}, done)
+	if err == nil && !isComplete {
+		if err = r.store.WaitUntilWritten(ctx, result.Sequence); err == nil {
+			err = queryStore(r.store, query, page, result)
+		}
+	}
+	if err != nil {
+		return nil, r.convertStoreError(err)
+	}
+	return result, nil
+}
+
+// queryState fills in result from the live records, and reports whether it is complete.
+func queryState(state *ledger.State, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) bool {
+	switch kind := query.Kind.(type) {
+	case nil:
+	case *shardpb.Query_Task:
+		task := state.FindTask(kind.Task.GetTenant(), kind.Task.GetRequestId())
+		if task == nil {
+			return false
+		}
+		result.Tasks = append(result.Tasks, task)
+		result.Objects = appendIfPresent(result.Objects, state.Object(task.Id))
+	case *shardpb.Query_Cell:
+		if cell := state.Cell(kind.Cell); cell != nil {
+			addCellDetails(cell, result)
+		}
+	case *shardpb.Query_CellRecord:
+		if cell := state.Cell(kind.CellRecord); cell != nil {
+			result.Cells = append(result.Cells, &shardpb.CellSummary{Record: cell.Record})
+		}
+	case *shardpb.Query_Cells:
+		listCells(state, kind.Cells, page, result)
+	case *shardpb.Query_Object:
+		addObject(state, state.Object(kind.Object), result)
+	case *shardpb.Query_Artifact:
+		addObject(state, state.FindArtifact(kind.Artifact.GetTenant(), kind.Artifact.GetName()), result)
+	case *shardpb.Query_Settings:
+		for setting := range state.Settings(kind.Settings) {
+			if !strings.HasPrefix(setting.Key, kind.Settings) {
+				break
+			}
+			result.Settings = append(result.Settings, setting)
+		}
+	case *shardpb.Query_Policy:
+		result.Policy = state.Policy()
+	default:
+		return false
+	}
+	return true
+}
+
+func queryStore(records *store.Store, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) (err error) {
+	switch kind := query.Kind.(type) {
+	case *shardpb.Query_Task:
+		task, err := addStoredTask(records, kind.Task, result)
+		if task == nil {
+			return err
+		}
+		object, err := records.FindObject(task.Id)
+		result.Objects = appendIfPresent(result.Objects, object)
+		return err
+	case *shardpb.Query_Decisions:
+		task, err := addStoredTask(records, kind.Decisions, result)
+		if task != nil {
+			result.Decisions, err = records.ListDecisions(task)
+		}
+		return err
+	case *shardpb.Query_Tasks:
+		result.Tasks, result.NextPageToken, err = records.ListTasks(kind.Tasks, page)
+	case *shardpb.Query_Artifacts:
+		result.Objects, result.NextPageToken, err = records.ListArtifacts(kind.Artifacts, page)
+	case *shardpb.Query_Quotas:
+		result.Quotas, result.NextPageToken, err = records.ListQuotas(kind.Quotas, page)
+	case *shardpb.Query_Usage:
+		result.Usage, result.NextPageToken, err = records.ListUsage(kind.Usage, page)
+	case *shardpb.Query_Audit:
+		result.Audit, result.NextPageToken, err = records.ListAudit(kind.Audit, page)
+	}
+	return err
+}
+
+func addStoredTask(records *store.Store, key *ledgerpb.TaskKey, result *shardpb.QueryResult) (*ledgerpb.Task, error) {
+	task, err := records.FindTask(store.RequestKey{Tenant: key.GetTenant(), RequestID: key.GetRequestId()})
+	result.Tasks = appendIfPresent(result.Tasks, task)
+	return task, err
+}
+
+func appendIfPresent[R any](records []*R, record *R) []*R {
+	if record == nil {
+		return records
+	}
+	return append(records, record)
+}
+
+func addObject(state *ledger.State, object *ledgerpb.Object, result *shardpb.QueryResult) {
+	result.Objects = appendIfPresent(result.Objects, object)
+	for _, replica := range object.GetReplicas() {
+		result.Cells = append(result.Cells, summarizeCell(state.Cell(replica.Cell), result.Time, 1))
+	}
+}
+
+func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
+	result.Cells = append(result.Cells, summarizeCell(cell, result.Time, len(cell.Timeline.Steps(result.Time))))
+	for task := range cell.Tasks() {
+		result.Tasks = append(result.Tasks, task)
+	}
+	for object := range cell.Objects() {
+		result.Objects = append(result.Objects, object)
+	}
+}
+
+// listCells adds one page of cells. The token is the name of the first.
+func listCells(state *ledger.State, platform string, page store.Page, result *shardpb.QueryResult) {
+	for cell := range state.Cells(string(page.Token)) {
+		if platform != "" && cell.Record.Platform != platform {
+			continue
+		}
+		if len(result.Cells) == page.Size {
+			result.NextPageToken = []byte(cell.Record.Name)
+			return
+		}
+		result.Cells = append(result.Cells, summarizeCell(cell, result.Time, 1))
+	}
+}
+
+// summarizeCell copies the cell's totals, and stepCount steps of its timeline from now.
+func summarizeCell(cell *ledger.Cell, now int64, stepCount int) *shardpb.CellSummary {
+	summary := &shardpb.CellSummary{
+		Record:          cell.Record,
+		JobCount:        uint32(cell.JobCount),
+		ObjectCount:     uint32(cell.ObjectCount()),
+		ReservedStorage: cell.ReservedStorage,
+		ReservedMemory:  cell.ReservedMemory,
+	}
+	for _, step := range cell.Timeline.Steps(now)[:stepCount] {
+		summary.Timeline = append(summary.Timeline, &shardpb.TimelineStep{
+			Start:      max(step.Start, now),
+			PowerLimit: step.Limit.Power, HeatLimit: step.Limit.Heat,
+			ReservedPower: step.Reserved.Power, ReservedHeat: step.Reserved.Heat,
+		})
+	}
+	for task := range cell.Tasks() {
+		if task.Move != nil {
+			summary.MoveCount++
+		}
+	}
+	return summary
+}

@@ -1,0 +1,160 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// commandClass is a command's precedence. Each Step serves the classes in this
+// order, each for a time slice, so no class starves another.
+type commandClass int
+
+const (
+	// classControl is limits, and the operators' commands.
+	classControl commandClass = iota
+	// classReport is handoffs, checkpoints and exits. The planner's ticks precede it and share its bound.
+	classReport
+	// classRegistration has its own slice, so that a fleet that reconnects at once delays no answer.
+	classRegistration
+	classTenant
+	classCount
+)
+
+type classLimits struct {
+	// capacity bounds the queued commands.
+	capacity  int
+	timeSlice time.Duration
+	// The class waits while this many transactions, or bytes, are uncommitted.
+	// That bounds how much a limit cut can find ahead of it in the log.
+	uncommittedTransactions int
+	uncommittedBytes        int
+}
+
+func (c commandClass) getLimits() classLimits {
+	switch c {
+	case classControl:
+		return classLimits{1 << 16, 4 * time.Millisecond, 1 << 15, 64 << 20}
+	case classReport:
+		return classLimits{1 << 18, 2 * time.Millisecond, 1 << 14, 32 << 20}
+	case classRegistration:
+		return classLimits{1 << 18, time.Millisecond / 2, 1 << 14, 32 << 20}
+	default:
+		return classLimits{1 << 15, time.Millisecond, 1 << 13, 16 << 20}
+	}
+}
+
+// classifyCommand returns the command's class, and its tenant if that is classTenant.
+func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.Command_Report:
+		return classReport, ""
+	case *ledgerpb.Command_Register:
+		return classRegistration, ""
+	case *ledgerpb.Command_Plan:
+		return classTenant, kind.Plan.GetTenant()
+	case *ledgerpb.Command_Artifact:
+		return classTenant, kind.Artifact.GetTenant()
+	}
+	if tenant := getRequestKey(command).Tenant; tenant != "" {
+		return classTenant, tenant
+	}
+	return classControl, ""
+}
+
+// queuedCommand is one command of a call.
+type queuedCommand struct {
+	call  *call
+	index int
+}
+
+// commandQueue is a bounded queue that serves its tenants in rotation.
+//
+// A tenant may queue as many commands as the whole queue still has room for.
+// One tenant that floods therefore gets half the capacity, n of them get
+// 1/(n+1) each, and there is always room for a tenant that has nothing queued.
+type commandQueue struct {
+	capacity int
+	length   int
+	byTenant map[string]*tenantQueue
+	rotation fifo[*tenantQueue]
+}
+
+type tenantQueue struct {
+	tenant   string
+	commands fifo[queuedCommand]
+}
+
+func newCommandQueue(capacity int) commandQueue {
+	return commandQueue{capacity: capacity, byTenant: map[string]*tenantQueue{}}
+}
+
+// push returns false if the tenant's share is full.
+func (q *commandQueue) push(tenant string, command queuedCommand) bool {
+	queue := q.byTenant[tenant]
+	if queue == nil {
+		if q.length == q.capacity {
+			return false
+		}
+		queue = &tenantQueue{tenant: tenant}
+		q.byTenant[tenant] = queue
+		q.rotation.push(queue)
+	} else if queue.commands.count() >= q.capacity-q.length {
+		return false
+	}
+	queue.commands.push(command)
+	q.length++
+	return true
+}
+
+// peek returns the command that pop would.
+func (q *commandQueue) peek() queuedCommand { return q.rotation.list()[0].commands.list()[0] }
+
+// pop requires a nonempty queue.
+func (q *commandQueue) pop() queuedCommand {
+	queue := q.rotation.pop()
+	command := queue.commands.pop()
+	if queue.commands.count() > 0 {
+		q.rotation.push(queue)
+	} else {
+		delete(q.byTenant, queue.tenant)
+	}
+	q.length--
+	return command
+}
+
+// fifo is a first-in, first-out queue that reuses its array.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (f *fifo[T]) count() int { return len(f.items) - f.head }
+
+// list returns the items, oldest first.
+func (f *fifo[T]) list() []T { return f.items[f.head:] }
+
+func (f *fifo[T]) push(item T) {
+	if len(f.items) == cap(f.items) && f.head >= f.count() {
+		count := copy(f.items, f.list())
+		clear(f.items[count:])
+		f.items, f.head = f.items[:count], 0
+	}
+	f.items = append(f.items, item)
+}
+
+func (f *fifo[T]) pop() T {
+	item := f.items[f.head]
+	clear(f.items[f.head : f.head+1])
+	f.head++
+	return item
+}
+
+// popLast removes the newest item.
+func (f *fifo[T]) popLast() T {
+	last := len(f.items) - 1
+	item := f.items[last]
+	clear(f.items[last:])
+	f.items = f.items[:last]
+	return item
+}

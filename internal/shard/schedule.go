@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// makeFullUpdate returns the whole schedule of a cell.
+func makeFullUpdate(cell *ledger.Cell, sequence uint64) *agentpb.ScheduleUpdate {
+	update := &agentpb.ScheduleUpdate{
+		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record, Objects: slices.Collect(cell.Objects()),
+	}
+	for task := range cell.Tasks() {
+		if ledger.IsStarted(task) {
+			update.Tasks = append(update.Tasks, task)
+		}
+	}
+	return update
+}
+
+// addChangeToSchedules merges a change into the update of each cell whose
+// schedule it affects. getUpdate returns nil for a cell that needs none. An
+// update keeps only the last version of a record, so its size is bounded by the
+// schedule's however long the agent lags.
+func addChangeToSchedules(change *ledger.Change, getUpdate func(cellName string) *agentpb.ScheduleUpdate) {
+	for index, cell := range change.Transaction.Cells {
+		if isVisibleToAgent(change.Cells[index].Old, cell) {
+			if update := getUpdate(cell.Name); update != nil {
+				update.Record = cell
+			}
+		}
+	}
+	for _, task := range change.Tasks {
+		addTaskToSchedules(task, getUpdate)
+	}
+	for _, object := range change.Objects {
+		addObjectToSchedules(object, getUpdate)
+	}
+}
+
+// isVisibleToAgent reports whether more than a cell's limits and telemetry has changed.
+func isVisibleToAgent(old, cell *ledgerpb.Cell) bool {
+	return old == nil || cell.Deleted || old.Liveness != cell.Liveness || old.Incarnation != cell.Incarnation ||
+		ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
+}
+
+// getScheduledCells returns the cell and the move target of a started task. Either may be empty.
+func getScheduledCells(task *ledgerpb.Task) [2]string {
+	if !ledger.IsStarted(task) {
+		return [2]string{}
+	}
+	return [2]string{task.Cell, task.Move.GetTarget()}
+}
+
+func addTaskToSchedules(task ledger.Replacement[ledgerpb.Task], getUpdate func(string) *agentpb.ScheduleUpdate) {
+	newCells := getScheduledCells(task.New)
+	for _, name := range getScheduledCells(task.Old) {
+		if name == "" || slices.Contains(newCells[:], name) {
+			continue
+		}
+		if update := getUpdate(name); update != nil {
+			removeRecord(&update.Tasks, &update.RemovedTaskIds, task.Old.Id)
+		}
+	}
+	for _, name := range newCells {
+		if name == "" {
+			continue
+		}
+		if update := getUpdate(name); update != nil {
+			putRecord(&update.Tasks, &update.RemovedTaskIds, task.New)
+		}
+	}
+}
+
+func addObjectToSchedules(object ledger.Replacement[ledgerpb.Object], getUpdate func(string) *agentpb.ScheduleUpdate) {
+	for _, replica := range object.Old.GetReplicas() {
+		if ledger.FindReplica(object.New, replica.Cell) != nil {
+			continue
+		}
+		if update := getUpdate(replica.Cell); update != nil {
+			removeRecord(&update.Objects, &update.RemovedObjectIds, object.Old.Id)
+		}
+	}
+	for _, replica := range object.New.GetReplicas() {
+		if update := getUpdate(replica.Cell); update != nil {
+			putRecord(&update.Objects, &update.RemovedObjectIds, object.New)
+		}
+	}
+}
+
+type identifiedRecord interface{ GetId() uint64 }
+
+func putRecord[R identifiedRecord](records *[]R, removedIDs *[]uint64, record R) {
+	id := record.GetId()
+	*removedIDs = slices.DeleteFunc(*removedIDs, func(removedID uint64) bool { return removedID == id })
+	*records = append(slices.DeleteFunc(*records, func(other R) bool { return other.GetId() == id }), record)
+}
+
+func removeRecord[R identifiedRecord](records *[]R, removedIDs *[]uint64, id uint64) {
+	*records = slices.DeleteFunc(*records, func(other R) bool { return other.GetId() == id })
+	*removedIDs = append(*removedIDs, id)
+}
+
+// publishChange adds a committed change to the pending responses.
+func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change) {
+	sequence := change.Transaction.Sequence
+	if len(t.cells) > 0 {
+		addChangeToSchedules(change, func(cellName string) *agentpb.ScheduleUpdate {
+			return t.getUpdate(t.cells[cellName], sequence)
+		})
+	}
+	for _, task := range change.Tasks {
+		if task.Old.GetMove() != nil && task.New.GetMove() == nil {
+			t.countMove(t.movePlatforms[task.Old.Id], -1, sequence)
+			delete(t.movePlatforms, task.Old.Id)
+		} else if task.Old.GetMove() == nil && task.New.GetMove() != nil {
+			var platform string
+			// The leader's state is ahead of the change, and may have lost the cell.
+			if cell := state.Cell(task.New.Cell); cell != nil {
+				platform = cell.Record.Platform
+			}
+			t.movePlatforms[task.New.Id] = platform
+			t.countMove(platform, 1, sequence)
+		}
+	}
+}
+
+// getUpdate returns the cell's pending update, advanced to sequence, or nil if cell is nil.
+func (t *sessionTable) getUpdate(cell *attachedCell, sequence uint64) *agentpb.ScheduleUpdate {
+	if cell == nil {
+		return nil
+	}
+	if cell.update == nil {
+		t.addUpdate(cell, &agentpb.ScheduleUpdate{Cell: cell.name})
+	}
+	cell.update.Sequence = sequence
+	return cell.update
+}
+
+// countMove counts a move from platform, and tells its cells when the first begins or the last ends.
+func (t *sessionTable) countMove(platform string, delta int, sequence uint64) {
+	wasEvacuating := t.moveCounts[platform] > 0
+	t.moveCounts[platform] += delta
+	if flags := t.makeFlags(platform); flags.PlatformEvacuating != wasEvacuating {
+		for _, cell := range t.byPlatform[platform] {
+			t.getUpdate(cell, sequence).Flags = flags
+		}
+	}
+}
+
+func (t *sessionTable) makeFlags(platform string) *agentpb.ScheduleFlags {
+	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0}
+}

@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"context"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// responseBytes is the size at which a response to an agent is split.
+const responseBytes = 2 << 20
+
+// SessionStream is an agent's stream. Recv must return once ServeSession has.
+type SessionStream interface {
+	Context() context.Context
+	Recv() (*agentpb.SessionRequest, error)
+	Send(*agentpb.SessionResponse) error
+}
+
+// streamSink hands one response at a time to the goroutine that sends it.
+type streamSink struct {
+	responses chan *agentpb.SessionResponse
+	closed    chan struct{}
+	// isAwaited is set when the core has found responses full.
+	isAwaited atomic.Bool
+	isBusy    atomic.Bool
+}
+
+func (s *streamSink) IsReady() bool {
+	if !s.isBusy.Load() {
+		return true
+	}
+	s.isAwaited.Store(true)
+	return !s.isBusy.Load()
+}
+
+func (s *streamSink) Send(response *agentpb.SessionResponse) {
+	s.isBusy.Store(true)
+	s.responses <- response
+}
+
+func (s *streamSink) Close() { close(s.closed) }
+
+// ServeSession runs an agent's session, from its first request until the stream
+// fails. It returns ErrNotLeader if the agent should register again with the
+// leader. authorize checks the agent's identity against each registration.
+func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionRequest, authorize func(*ledgerpb.Registration) error) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	sink := &streamSink{responses: make(chan *agentpb.SessionResponse, 1), closed: make(chan struct{})}
+	// Only the core's goroutine uses session.
+	var session *Session
+	if err := r.post(ctx, func() { session = r.core.OpenSession(sink) }); err != nil {
+		return err
+	}
+	defer func() { _ = r.post(context.Background(), func() { r.core.CloseSession(session) }) }()
+	go func() {
+		var err error
+		for request := first; err == nil; request, err = stream.Recv() {
+			refusals := removeUnauthorized(request, authorize)
+			err = r.post(ctx, func() {
+				for _, refusal := range refusals {
+					r.core.RefuseRegistration(session, refusal.Cell, refusal.Message)
+				}
+				r.core.HandleSessionRequest(session, request)
+			})
+			if err != nil {
+				break
+			}
+		}
+		cancel(err)
+	}()
+	return r.sendResponses(ctx, stream, sink)
+}
+
+func removeUnauthorized(request *agentpb.SessionRequest, authorize func(*ledgerpb.Registration) error) (refusals []*agentpb.RegistrationRefusal) {
+	authorized := request.Registrations[:0]
+	for _, registration := range request.Registrations {
+		if err := authorize(registration); err != nil {
+			refusals = append(refusals, &agentpb.RegistrationRefusal{Cell: registration.Cell, Message: err.Error()})
+		} else {
+			authorized = append(authorized, registration)
+		}
+	}
+	request.Registrations = authorized
+	return refusals
+}
+
+func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink *streamSink) error {
+	for {
+		select {
+		case response := <-sink.responses:
+			if err := sendInParts(stream, response); err != nil {
+				return err
+			}
+		case <-sink.closed:
+			return ErrNotLeader
+		case <-r.stopped:
+			return ErrNotLeader
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+		sink.isBusy.Store(false)
+		if sink.isAwaited.Swap(false) {
+			select {
+			case r.wake <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// sendInParts sends the updates in messages of bounded size, and the results with the last.
+func sendInParts(stream SessionStream, response *agentpb.SessionResponse) error {
+	for index, byteCount := 0, 0; index < len(response.Updates); index++ {
+		if byteCount >= responseBytes {
+			if err := stream.Send(&agentpb.SessionResponse{LedgerTime: response.LedgerTime, Updates: response.Updates[:index]}); err != nil {
+				return err
+			}
+			response.Updates, index, byteCount = response.Updates[index:], 0, 0
+		}
+		byteCount += proto.Size(response.Updates[index])
+	}
+	return stream.Send(response)
+}

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+const (
+	pollTimeout = time.Second
+	// pollPause keeps a selective watcher from waking for every entry.
+	pollPause = 5 * time.Millisecond
+	// pollResultBytes is the size at which a result takes no more transactions.
+	pollResultBytes = 1 << 20
+)
+
+// Poll returns the next committed changes that request selects, or none after
+// about a second. Any replica answers, unless it is cut off from the leader. The
+// error wraps store.ErrCursorExpired if the shard cannot resume at request.After.
+func (r *Replica) Poll(ctx context.Context, request *shardpb.WatchRequest) (*shardpb.WatchResult, error) {
+	if request.After > r.store.AppendedSequence() {
+		// Either this replica lags, or the cursor is from another history.
+		present, err := r.Query(ctx, &shardpb.Query{})
+		if err != nil {
+			return nil, err
+		}
+		if request.After > present.Sequence {
+			return nil, fmt.Errorf("sequence=%d is after the shard's last, %d: %w", request.After, present.Sequence, store.ErrCursorExpired)
+		}
+	}
+	result := &shardpb.WatchResult{Sequence: request.After}
+	pollContext, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	err := r.collectChanges(pollContext, request, result)
+	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+		if err = nil; result.Sequence == request.After && !r.isFollowingLog() {
+			err = ErrNotLeader
+		}
+	}
+	if err != nil {
+		return nil, r.convertStoreError(err)
+	}
+	return result, nil
+}
+
+// isFollowingLog reports whether a new commit would reach this replica.
+func (r *Replica) isFollowingLog() bool {
+	status := r.group.Status()
+	return status.Leader != "" && status.Standing == consensus.StandingActive && !status.Removed
+}
+
+// collectChanges advances result until it has a transaction.
+func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequest, result *shardpb.WatchResult) error {
+	for ctx.Err() == nil {
+		if err := r.store.WaitUntilAppended(ctx, result.Sequence+1); err != nil {
+			return err
+		}
+		transactions, err := r.store.ReadFeed(ctx, result.Sequence)
+		if err != nil {
+			return err
+		}
+		byteCount := 0
+		for _, transaction := range transactions {
+			result.Sequence = transaction.Sequence
+			if selected := selectRecords(request, transaction); selected != nil {
+				result.Transactions = append(result.Transactions, selected)
+				if byteCount += proto.Size(selected); byteCount >= pollResultBytes {
+					break
+				}
+			}
+		}
+		if len(result.Transactions) > 0 {
+			return nil
+		}
+		if result.Sequence == r.store.AppendedSequence() {
+			time.Sleep(pollPause)
+		}
+	}
+	return ctx.Err()
+}
+
+// selectRecords reduces a transaction to the records that request selects, or to nil.
+func selectRecords(request *shardpb.WatchRequest, transaction *ledgerpb.Transaction) *ledgerpb.Transaction {
+	var tasks []*ledgerpb.Task
+	var cells []*ledgerpb.Cell
+	var settings []*ledgerpb.Setting
+	for _, task := range transaction.Tasks {
+		if request.Tasks != nil && store.MatchTask(request.Tasks, task) {
+			tasks = append(tasks, task)
+		}
+	}
+	if request.Cells {
+		cells = transaction.Cells
+	}
+	if request.Settings {
+		settings = transaction.Settings
+	}
+	if len(tasks)+len(cells)+len(settings) == 0 {
+		return nil
+	}
+	return &ledgerpb.Transaction{Sequence: transaction.Sequence, Time: transaction.Time, Tasks: tasks, Cells: cells, Settings: settings}
+}

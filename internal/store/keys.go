@@ -1,0 +1,114 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The first byte of a key selects its table. A number is 8 bytes, big-endian;
+// see appendName for a name. Only the request index is written at random
+// positions, and its values are empty.
+const (
+	tableArtifacts     = 'a' // tenant, name -> object id
+	tableCells         = 'c' // name -> Cell
+	tableDecisions     = 'd' // task id, version -> a superseded Decision
+	tableFinishedTasks = 'f' // task id -> Task
+	tableLiveTasks     = 'l' // task id -> Task
+	tableProgress      = 'm' // -> Progress
+	tableObjects       = 'o' // object id -> Object
+	tablePolicy        = 'p' // -> Policy
+	tableQuotas        = 'q' // tenant -> Quota
+	tableRequests      = 'r' // tenant, request ID, task id -> nothing
+	tableSettings      = 's' // key -> Setting
+	tableAudit         = 't' // time, sequence -> AuditEntry
+	tableUsage         = 'u' // tenant -> Usage
+	tableFeed          = 'w' // last sequence -> Batch
+	tableExpiry        = 'x' // time, sequence -> the keys to delete one retention after time
+)
+
+const numberBytes = 8
+
+// makeNumberKey returns the key of a table's row, or a prefix of it.
+func makeNumberKey(table byte, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 1+numberBytes*len(numbers)), table)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// makeNameKey returns the key of a table's row, or a prefix of it.
+func makeNameKey(table byte, names ...string) []byte {
+	size := 1 + numberBytes
+	for _, name := range names {
+		size += len(name) + 1
+	}
+	key := append(make([]byte, 0, size), table)
+	for _, name := range names {
+		key = appendName(key, name)
+	}
+	return key
+}
+
+// appendName adds 1 to each byte of name, which UTF-8 has room for, and
+// terminates it with 0. The encoding keeps the order of names, and no encoded
+// name is a prefix of another.
+func appendName(key []byte, name string) []byte {
+	for index := range len(name) {
+		key = append(key, name[index]+1)
+	}
+	return append(key, 0)
+}
+
+// makeRequestKey includes the task's id, so that the expiry of a task, which
+// each replica does at its own time, cannot delete a later use of its request ID.
+func makeRequestKey(tenant, requestID string, taskID uint64) []byte {
+	return binary.BigEndian.AppendUint64(makeNameKey(tableRequests, tenant, requestID), taskID)
+}
+
+// parseLastNumber returns the number with which key ends.
+func parseLastNumber(key []byte) uint64 {
+	return binary.BigEndian.Uint64(key[len(key)-numberBytes:])
+}
+
+// makeUpperBound returns the first key after those with the given prefix,
+// which is a table or ends with a name.
+func makeUpperBound(prefix []byte) []byte {
+	bound := bytes.Clone(prefix)
+	bound[len(bound)-1]++
+	return bound
+}
+
+// findRequestPrefix returns the length of a request key without its task id,
+// and false for any other key.
+func findRequestPrefix(key []byte) (int, bool) {
+	if len(key) == 0 || key[0] != tableRequests {
+		return len(key), false
+	}
+	tenantEnd := bytes.IndexByte(key, 0) + 1
+	requestLength := bytes.IndexByte(key[tenantEnd:], 0) + 1
+	if requestLength == 0 {
+		return len(key), false
+	}
+	return tenantEnd + requestLength, true
+}
+
+// newComparer returns the bytewise order, with Bloom filters that cover a
+// request key without its task id.
+func newComparer() *pebble.Comparer {
+	comparer := *pebble.DefaultComparer
+	comparer.Name = "umbra.store.v1"
+	comparer.Split = func(key []byte) int {
+		length, _ := findRequestPrefix(key)
+		return length
+	}
+	comparer.ImmediateSuccessor = func(destination, prefix []byte) []byte {
+		if _, isRequest := findRequestPrefix(prefix); isRequest {
+			return append(destination, makeUpperBound(prefix)...)
+		}
+		return append(append(destination, prefix...), 0)
+	}
+	return &comparer
+}

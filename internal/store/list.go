@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// A page ends early once it has examined pageRowLimit rows or returned pageByteLimit bytes.
+const (
+	pageRowLimit  = 20000
+	pageByteLimit = 2 << 20
+)
+
+// Page selects part of a list. Each list method also returns the next page's
+// token, which is nil after the last page and valid on every replica.
+type Page struct {
+	Size  int
+	Token []byte
+}
+
+// MatchTask reports whether filter selects task.
+func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
+	for name, expected := range filter.Labels {
+		if value, found := task.Spec.GetLabels()[name]; !found || value != expected {
+			return false
+		}
+	}
+	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
+		(filter.Tenant == "" || filter.Tenant == task.Tenant) &&
+		(filter.Cell == "" || filter.Cell == task.Cell) &&
+		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
+		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&
+		(len(filter.RequestIds) == 0 || slices.Contains(filter.RequestIds, task.RequestId))
+}
+
+// ListTasks returns tasks in order of tenant and request ID. If filter names no
+// tenant and only unfinished statuses, it reads no history and the order is that of submission.
+func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
+	selectTask := func(task *ledgerpb.Task, err error) (*ledgerpb.Task, error) {
+		if task == nil || !MatchTask(filter, task) {
+			return nil, err
+		}
+		return task, nil
+	}
+	isLiveOnly := len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, func(status ledgerpb.Status) bool {
+		return status != ledgerpb.Status_STATUS_PENDING && status != ledgerpb.Status_STATUS_STARTED
+	})
+	switch {
+	case filter.Tenant == "" && isLiveOnly:
+		return listRows(s, makeNumberKey(tableLiveTasks), page, func(key, value []byte) (*ledgerpb.Task, error) {
+			return selectTask(decodeRow[ledgerpb.Task](s)(key, value))
+		})
+	case filter.Tenant != "" && len(filter.RequestIds) > 0:
+		return s.listNamedTasks(filter, page)
+	}
+	return listRows(s, makeTenantPrefix(tableRequests, filter.Tenant), page, func(key, _ []byte) (*ledgerpb.Task, error) {
+		if isLiveOnly {
+			return selectTask(s.readTask(tableLiveTasks, parseLastNumber(key)))
+		}
+		return selectTask(s.readAnyTask(parseLastNumber(key)))
+	})
+}
+
+// listNamedTasks looks up each request ID of filter. The token is the first one to look up.
+func (s *Store) listNamedTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
+	requestIDs := slices.Compact(slices.Sorted(slices.Values(filter.RequestIds)))
+	start, _ := slices.BinarySearch(requestIDs, string(page.Token))
+	var tasks []*ledgerpb.Task
+	for _, requestID := range requestIDs[start:] {
+		if len(tasks) == page.Size {
+			return tasks, []byte(requestID), nil
+		}
+		task, err := s.FindTask(RequestKey{filter.Tenant, requestID})
+		if err != nil {
+			return nil, nil, err
+		}
+		if task != nil && MatchTask(filter, task) {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks, nil, nil
+}
+
+// ListArtifacts returns the artifacts of a tenant, or of all if it is empty, in order of name.
+func (s *Store) ListArtifacts(tenant string, page Page) ([]*ledgerpb.Object, []byte, error) {
+	return listRows(s, makeTenantPrefix(tableArtifacts, tenant), page, func(_, value []byte) (*ledgerpb.Object, error) {
+		return s.FindObject(parseLastNumber(value))
+	})
+}
+
+// ListQuotas returns the quota of a tenant, or of all if it is empty.
+func (s *Store) ListQuotas(tenant string, page Page) ([]*ledgerpb.Quota, []byte, error) {
+	return listRows(s, makeTenantPrefix(tableQuotas, tenant), page, decodeRow[ledgerpb.Quota](s))
+}
+
+// ListUsage returns the usage of a tenant, or of all if it is empty.
+func (s *Store) ListUsage(tenant string, page Page) ([]*storepb.Usage, []byte, error) {
+	return listRows(s, makeTenantPrefix(tableUsage, tenant), page, decodeRow[storepb.Usage](s))
+}
+
+// ListAudit returns the audit entries from startTime on, oldest first.
+func (s *Store) ListAudit(startTime int64, page Page) ([]*storepb.AuditEntry, []byte, error) {
+	if len(page.Token) == 0 {
+		page.Token = makeNumberKey(tableAudit, uint64(max(0, startTime)))
+	}
+	return listRows(s, makeNumberKey(tableAudit), page, decodeRow[storepb.AuditEntry](s))
+}
+
+func makeTenantPrefix(table byte, tenant string) []byte {
+	if tenant == "" {
+		return makeNameKey(table)
+	}
+	return makeNameKey(table, tenant)
+}
+
+func decodeRow[R any, M message[R]](s *Store) func(key, value []byte) (M, error) {
+	return func(key, value []byte) (M, error) {
+		record := M(new(R))
+		if err := s.decodeRecord(key, value, record); err != nil {
+			return nil, err
+		}
+		return record, nil
+	}
+}
+
+// listRows returns one page of the rows with the given prefix. read returns nil
+// to skip a row. A token is a key, and cannot lead outside the prefix.
+func listRows[R any, M message[R]](s *Store, prefix []byte, page Page, read func(key, value []byte) (M, error)) (records []M, nextToken []byte, err error) {
+	rowCount, byteCount := 0, 0
+	err = s.scanRows(prefix, page.Token, func(key, value []byte) (bool, error) {
+		if len(records) == page.Size || rowCount == pageRowLimit || byteCount >= pageByteLimit {
+			nextToken = bytes.Clone(key)
+			return false, nil
+		}
+		rowCount++
+		record, err := read(key, value)
+		if record != nil {
+			records = append(records, record)
+			byteCount += proto.Size(record)
+		}
+		return true, err
+	})
+	return records, nextToken, err
+}

@@ -1,0 +1,235 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// loadChunkRecords is the number of tasks or objects in one transaction of Load.
+const loadChunkRecords = 1024
+
+// message is a pointer to the record type R.
+type message[R any] interface {
+	*R
+	proto.Message
+}
+
+// Load passes every live record to visit, in an order that ledger.State.Load
+// accepts, and returns the log position that they reflect. It reads no history.
+// Nothing may have been appended since Open or InstallSnapshot.
+func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
+	progress, err := s.readProgress()
+	if err != nil {
+		return consensus.Position{}, err
+	}
+	chunk := &ledgerpb.Transaction{}
+	emitChunk := func() {
+		chunk.Sequence, chunk.Time = progress.Sequence, progress.Time
+		visit(chunk)
+		chunk = &ledgerpb.Transaction{}
+	}
+	err = errors.Join(
+		scanRecords(s, tablePolicy, func(policy *ledgerpb.Policy) { chunk.Policy = policy }),
+		scanRecords(s, tableQuotas, func(quota *ledgerpb.Quota) { chunk.Quotas = append(chunk.Quotas, quota) }),
+		scanRecords(s, tableSettings, func(setting *ledgerpb.Setting) { chunk.Settings = append(chunk.Settings, setting) }),
+		scanRecords(s, tableCells, func(cell *ledgerpb.Cell) { chunk.Cells = append(chunk.Cells, cell) }),
+		scanRecords(s, tableObjects, func(object *ledgerpb.Object) {
+			if chunk.Objects = append(chunk.Objects, object); len(chunk.Objects) == loadChunkRecords {
+				emitChunk()
+			}
+		}),
+		scanRecords(s, tableLiveTasks, func(task *ledgerpb.Task) {
+			if chunk.Tasks = append(chunk.Tasks, task); len(chunk.Tasks) == loadChunkRecords {
+				emitChunk()
+			}
+		}),
+	)
+	if err == nil {
+		emitChunk()
+	}
+	return getPosition(progress), err
+}
+
+// Lookup is the result of FindFinishedTasks.
+type Lookup struct {
+	// Tasks reflects at least the transactions up to Sequence.
+	Sequence uint64
+	// Tasks is parallel to the keys, and holds nil for a live or unknown task.
+	Tasks []*ledgerpb.Task
+}
+
+// RequestKey identifies a task to its tenant.
+type RequestKey struct{ Tenant, RequestID string }
+
+// FindFinishedTasks looks up finished tasks and pointers. It skips a zero key.
+func (s *Store) FindFinishedTasks(keys []RequestKey) (*Lookup, error) {
+	lookup := &Lookup{Sequence: s.WrittenSequence(), Tasks: make([]*ledgerpb.Task, len(keys))}
+	return lookup, s.visitTaskIDs(keys, func(index int, id uint64) (err error) {
+		lookup.Tasks[index], err = s.readTask(tableFinishedTasks, id)
+		return err
+	})
+}
+
+// FindTask returns the live task, finished task or pointer with the given key, or nil.
+func (s *Store) FindTask(key RequestKey) (task *ledgerpb.Task, err error) {
+	err = s.visitTaskIDs([]RequestKey{key}, func(_ int, id uint64) (err error) {
+		task, err = s.readAnyTask(id)
+		return err
+	})
+	return task, err
+}
+
+// FindObject returns the object with the given id, or nil.
+func (s *Store) FindObject(id uint64) (*ledgerpb.Object, error) {
+	object := &ledgerpb.Object{}
+	if found, err := s.readRecord(makeNumberKey(tableObjects, id), object); !found {
+		return nil, err
+	}
+	return object, nil
+}
+
+// ListDecisions returns the decisions of a task that FindTask returned, oldest first.
+func (s *Store) ListDecisions(task *ledgerpb.Task) ([]*ledgerpb.Decision, error) {
+	var decisions []*ledgerpb.Decision
+	for version := uint64(1); version < task.Decision.GetVersion(); version++ {
+		decision := &ledgerpb.Decision{}
+		// If a version is missing, the task has expired since it was read.
+		if found, err := s.readRecord(makeNumberKey(tableDecisions, task.Id, version), decision); !found {
+			return nil, err
+		}
+		decisions = append(decisions, decision)
+	}
+	if task.Decision != nil {
+		decisions = append(decisions, task.Decision)
+	}
+	return decisions, nil
+}
+
+// visitTaskIDs calls visit with the newest task id of each key that has one.
+func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64) error) (err error) {
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	iterator, err := s.db.NewIter(&pebble.IterOptions{
+		LowerBound: []byte{tableRequests}, UpperBound: []byte{tableRequests + 1}, UseL6Filters: true,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var prefix []byte
+	for index, key := range keys {
+		if key == (RequestKey{}) {
+			continue
+		}
+		prefix = appendName(appendName(append(prefix[:0], tableRequests), key.Tenant), key.RequestID)
+		var id uint64
+		for iterator.SeekPrefixGE(prefix); iterator.Valid(); iterator.Next() {
+			id = parseLastNumber(iterator.Key())
+		}
+		// The next seek would clear the error.
+		if err := iterator.Error(); err != nil {
+			return err
+		}
+		if id != 0 {
+			if err := visit(index, id); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readAnyTask reads the live table first, so it finds a task that finishes between its two reads.
+func (s *Store) readAnyTask(id uint64) (*ledgerpb.Task, error) {
+	if task, err := s.readTask(tableLiveTasks, id); task != nil || err != nil {
+		return task, err
+	}
+	return s.readTask(tableFinishedTasks, id)
+}
+
+func (s *Store) readTask(table byte, id uint64) (*ledgerpb.Task, error) {
+	task := &ledgerpb.Task{}
+	if found, err := s.readRecord(makeNumberKey(table, id), task); !found {
+		return nil, err
+	}
+	return task, nil
+}
+
+func (s *Store) readProgress() (*storepb.Progress, error) {
+	progress := &storepb.Progress{FormatVersion: FormatVersion}
+	if _, err := s.readRecord(makeNumberKey(tableProgress), progress); err != nil {
+		return nil, err
+	}
+	if progress.FormatVersion != FormatVersion {
+		return nil, fmt.Errorf("store has version=%d, expected %d: %w", progress.FormatVersion, FormatVersion, ErrUnsupportedFormat)
+	}
+	return progress, nil
+}
+
+// readRecord decodes a row into record. found is false after an error.
+func (s *Store) readRecord(key []byte, record proto.Message) (found bool, err error) {
+	if err := s.acquire(); err != nil {
+		return false, err
+	}
+	defer s.users.Done()
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer closer.Close()
+	err = s.decodeRecord(key, value, record)
+	return err == nil, err
+}
+
+func (s *Store) decodeRecord(key, value []byte, record proto.Message) error {
+	if err := proto.Unmarshal(value, record); err != nil {
+		return s.reportCorruption(fmt.Errorf("row %x: %w", key, err))
+	}
+	return nil
+}
+
+// scanRows visits, until visit returns false, the rows with the given prefix whose key is at least start.
+func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)})
+	if err != nil {
+		return err
+	}
+	if bytes.Compare(start, prefix) < 0 {
+		start = prefix
+	}
+	for iterator.SeekGE(start); iterator.Valid(); iterator.Next() {
+		var isContinuing bool
+		if isContinuing, err = visit(iterator.Key(), iterator.Value()); !isContinuing || err != nil {
+			break
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// scanRecords visits every record of a table.
+func scanRecords[R any, M message[R]](s *Store, table byte, visit func(M)) error {
+	return s.scanRows(makeNumberKey(table), nil, func(key, value []byte) (bool, error) {
+		record := M(new(R))
+		if err := s.decodeRecord(key, value, record); err != nil {
+			return false, err
+		}
+		visit(record)
+		return true, nil
+	})
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+const (
+	streamBufferBytes = 1 << 20
+	stagedTableBytes  = 64 << 20
+)
+
+// snapshot is every row of the store, history included. Its stream is the
+// format version, then each key and value with a length prefix, then an empty
+// key. The receiver writes the rows straight into sorted tables, and installs
+// them with one ingestion that also removes its old rows, so neither side
+// holds more than a buffer in memory.
+type snapshot struct {
+	store    *Store
+	position consensus.Position
+	iterator *pebble.Iterator
+}
+
+// OpenSnapshot returns a view of everything that has been appended.
+func (s *Store) OpenSnapshot() (consensus.Snapshot, error) {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	if err := s.writePending(); err != nil {
+		return nil, err
+	}
+	if err := s.acquire(); err != nil {
+		return nil, err
+	}
+	// An iterator, unlike a pebble.Snapshot, keeps its view across an ingestion that excises.
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		s.users.Done()
+		return nil, err
+	}
+	return &snapshot{store: s, position: getPosition(s.writer.progress), iterator: iterator}, nil
+}
+
+func getPosition(progress *storepb.Progress) consensus.Position {
+	return consensus.Position{Index: progress.Index, Term: progress.Term}
+}
+
+func (v *snapshot) Position() consensus.Position { return v.position }
+
+func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
+	var byteCount int64
+	buffer := binary.AppendUvarint(nil, FormatVersion)
+	writeBuffer := func() error {
+		written, err := destination.Write(buffer)
+		byteCount += int64(written)
+		buffer = buffer[:0]
+		return errors.Join(err, v.store.Err())
+	}
+	for v.iterator.First(); v.iterator.Valid(); v.iterator.Next() {
+		for _, field := range [][]byte{v.iterator.Key(), v.iterator.Value()} {
+			buffer = append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+		}
+		if len(buffer) >= streamBufferBytes {
+			if err := writeBuffer(); err != nil {
+				return byteCount, err
+			}
+		}
+	}
+	if err := v.iterator.Error(); err != nil {
+		return byteCount, err
+	}
+	buffer = binary.AppendUvarint(buffer, 0)
+	err := writeBuffer()
+	return byteCount, err
+}
+
+func (v *snapshot) Close() error {
+	defer v.store.users.Done()
+	return v.iterator.Close()
+}
+
+func (s *Store) getStagingDirectory() string {
+	return s.config.FS.PathJoin(s.config.Directory, "staging")
+}
+
+// StageSnapshot stores a snapshot's stream for InstallSnapshot.
+func (s *Store) StageSnapshot(position consensus.Position, source io.Reader) error {
+	if err := s.acquire(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	s.staged.Store(nil)
+	fs, directory := s.config.FS, s.getStagingDirectory()
+	if err := errors.Join(fs.RemoveAll(directory), fs.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	reader := bufio.NewReaderSize(source, streamBufferBytes)
+	if version, err := binary.ReadUvarint(reader); err != nil {
+		return err
+	} else if version != FormatVersion {
+		return fmt.Errorf("snapshot has version=%d, expected %d: %w", version, FormatVersion, ErrUnsupportedFormat)
+	}
+	staged := &stagedSnapshot{position: position}
+	for isComplete := false; !isComplete; {
+		path := fs.PathJoin(directory, fmt.Sprintf("%06d.sst", len(staged.tables)))
+		var err error
+		if isComplete, err = s.stageTable(path, reader); err != nil {
+			return fmt.Errorf("stage snapshot at index=%d: %w", position.Index, err)
+		}
+		staged.tables = append(staged.tables, path)
+	}
+	// The transport reports a failed checksum in place of the end of the stream.
+	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
+		return errors.Join(errors.New("snapshot does not end after its last row"), err)
+	}
+	s.staged.Store(staged)
+	return nil
+}
+
+type stagedSnapshot struct {
+	position consensus.Position
+	tables   []string
+}
+
+// stageTable copies rows from reader until the table is full or the stream is complete.
+func (s *Store) stageTable(path string, reader *bufio.Reader) (isComplete bool, err error) {
+	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false, err
+	}
+	// Syncing as it goes keeps the last sync from stalling the Raft log on the same disk.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
+	defer func() { err = errors.Join(err, table.Close()) }()
+	var key, value []byte
+	for byteCount := 0; byteCount < stagedTableBytes; byteCount += len(key) + len(value) {
+		if key, err = readField(reader, key); err != nil || len(key) == 0 {
+			return true, err
+		}
+		if value, err = readField(reader, value); err != nil {
+			return false, err
+		}
+		if err := table.Set(key, value); err != nil {
+			return false, err
+		}
+	}
+	return false, s.Err()
+}
+
+// readField reads a length-prefixed field into buffer.
+func readField(reader *bufio.Reader, buffer []byte) ([]byte, error) {
+	length, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	}
+	if length > consensus.MaxEntryBytes {
+		return nil, fmt.Errorf("field length=%d exceeds %d", length, consensus.MaxEntryBytes)
+	}
+	buffer = slices.Grow(buffer[:0], int(length))[:length]
+	_, err = io.ReadFull(reader, buffer)
+	return buffer, err
+}
+
+// InstallSnapshot replaces the content of the store, atomically and durably,
+// with the snapshot that was staged at position.
+func (s *Store) InstallSnapshot(position consensus.Position) error {
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
+	staged := s.staged.Swap(nil)
+	if staged == nil || staged.position != position {
+		return fmt.Errorf("no snapshot is staged at index=%d term=%d", position.Index, position.Term)
+	}
+	// Without a WAL, an ingestion that is queued behind a memtable would not be durable.
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
+	if _, err := s.db.IngestAndExcise(context.Background(), staged.tables, nil, nil, allKeys); err != nil {
+		return fmt.Errorf("install snapshot at index=%d: %w", position.Index, err)
+	}
+	return errors.Join(s.db.Flush(), s.resetWriter())
+}

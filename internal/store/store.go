@@ -1,0 +1,261 @@
+// Package store keeps a shard's committed records and history in Pebble.
+//
+// Pebble runs without its write-ahead log, because the Raft log is one. Each
+// Pebble batch includes the log position that it reflects, so a crash leaves
+// the state of some earlier position, and the log replays the rest.
+//
+// A transaction passes three stages. It is appended when Append returns, and
+// visible in the change feed. It is written when a background goroutine has
+// applied it to Pebble, and visible to every read. It is durable after a flush.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+)
+
+// FormatVersion is the version of the key layout and of the snapshot stream.
+const FormatVersion = 1
+
+// DefaultFeedBytes is the default size of the change feed.
+const DefaultFeedBytes = 512 << 20
+
+const (
+	memTableBytes   = 64 << 20
+	blockCacheBytes = 128 << 20
+	// corruptionMarker is a file whose presence makes Open set the store aside.
+	corruptionMarker = "CORRUPT"
+)
+
+var (
+	// ErrCorrupt means that stored data is damaged. The next Open starts empty.
+	ErrCorrupt = errors.New("store is corrupt")
+	// ErrUnsupportedFormat means that another release wrote the data.
+	ErrUnsupportedFormat = errors.New("unsupported format version")
+	// ErrClosed means that the store was closed.
+	ErrClosed = errors.New("store is closed")
+)
+
+// Config configures a Store.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	// FeedBytes bounds the change feed. The default is DefaultFeedBytes.
+	FeedBytes int64
+	Logger    *slog.Logger
+}
+
+// Commit is one committed log entry and its effect.
+type Commit struct {
+	Position consensus.Position
+	// Data is the encoded storepb.Batch whose transactions caused Changes. Both
+	// are empty for an entry that only advances the position.
+	Data    []byte
+	Changes []*ledger.Change
+}
+
+// Store is safe for concurrent use, except that Append, Load, InstallSnapshot
+// and Close must not overlap each other.
+type Store struct {
+	config  Config
+	options *pebble.Options
+	db      *pebble.DB
+	// users counts the reads and snapshots in progress, which Close waits for.
+	users sync.WaitGroup
+
+	writerMutex sync.Mutex
+	writer      *writer
+	wakeWriter  chan struct{}
+	writerDone  chan struct{}
+
+	mutex   sync.Mutex
+	pending []Commit
+	recent  recentTransactions
+	// stopped is closed when err is set.
+	stopped chan struct{}
+	err     error
+
+	appended     watermark
+	written      watermark
+	durableIndex atomic.Uint64
+	staged       atomic.Pointer[stagedSnapshot]
+}
+
+// Open opens or creates a store. It renames a damaged one to Directory +
+// ".damaged" and starts empty, as if the disk had been lost.
+func Open(config Config) (*Store, error) {
+	if config.FeedBytes == 0 {
+		config.FeedBytes = DefaultFeedBytes
+	}
+	s, err := openExisting(config)
+	if !isDamage(err) {
+		return s, err
+	}
+	damagedDirectory := config.Directory + ".damaged"
+	config.Logger.Error("store is damaged; starting empty", "error", err, "moved_to", damagedDirectory)
+	if err := config.FS.RemoveAll(damagedDirectory); err != nil {
+		return nil, err
+	}
+	if err := config.FS.Rename(config.Directory, damagedDirectory); err != nil {
+		return nil, err
+	}
+	return openExisting(config)
+}
+
+// isDamage distinguishes bad or missing content, for which Pebble has no single
+// error, from a refusal by the operating system and from a newer format.
+func isDamage(err error) bool {
+	if err == nil || errors.Is(err, ErrUnsupportedFormat) || errors.Is(err, errLocked) {
+		return false
+	}
+	errno, isSystemError := errors.AsType[syscall.Errno](err)
+	return !isSystemError || errno == syscall.ENOENT
+}
+
+var errLocked = errors.New("store is in use")
+
+func openExisting(config Config) (*Store, error) {
+	fs := config.FS
+	if err := fs.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := pebble.LockDirectory(config.Directory, fs)
+	if err != nil {
+		return nil, fmt.Errorf("%w: directory=%s: %w", errLocked, config.Directory, err)
+	}
+	s := &Store{
+		config:     config,
+		wakeWriter: make(chan struct{}, 1),
+		writerDone: make(chan struct{}),
+		stopped:    make(chan struct{}),
+	}
+	s.options = s.makeOptions(lock)
+	if _, err := fs.Stat(fs.PathJoin(config.Directory, corruptionMarker)); err == nil {
+		return nil, errors.Join(ErrCorrupt, lock.Close())
+	}
+	if s.db, err = pebble.Open(config.Directory, s.options); err != nil {
+		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Directory, err), lock.Close())
+	}
+	if err := errors.Join(fs.RemoveAll(s.getStagingDirectory()), s.resetWriter()); err != nil {
+		return nil, errors.Join(err, s.db.Close(), lock.Close())
+	}
+	go s.runWriter()
+	return s, nil
+}
+
+func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
+	options := &pebble.Options{
+		FS:                          s.config.FS,
+		Lock:                        lock,
+		Comparer:                    newComparer(),
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   blockCacheBytes + memTableBytes,
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               4 * memTableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Logger:                      pebbleLogger{s.config.Logger},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
+		},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	for level := range options.Levels {
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].BlockSize = 16 << 10
+		options.Levels[level].IndexBlockSize = 256 << 10
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.EnsureDefaults()
+	return options
+}
+
+// Stopped is closed when the store has failed or was closed; Err says which.
+func (s *Store) Stopped() <-chan struct{} { return s.stopped }
+
+// Err returns why the store has stopped, or nil.
+func (s *Store) Err() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err
+}
+
+// Close makes everything that was appended durable, unless the store has failed.
+func (s *Store) Close() error {
+	var err error
+	if s.Err() == nil {
+		err = s.Flush()
+	}
+	s.stop(ErrClosed)
+	<-s.writerDone
+	s.users.Wait()
+	return errors.Join(err, s.db.Close(), s.options.Lock.Close())
+}
+
+// DiskBytes returns the size of the store's files.
+func (s *Store) DiskBytes() uint64 {
+	if s.acquire() != nil {
+		return 0
+	}
+	defer s.users.Done()
+	return s.db.Metrics().DiskSpaceUsage()
+}
+
+func (s *Store) stop(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.err = cause
+		close(s.stopped)
+	}
+}
+
+// acquire keeps the database open until users.Done.
+func (s *Store) acquire() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.users.Add(1)
+	}
+	return s.err
+}
+
+// reportCorruption stops the store and marks it as damaged.
+func (s *Store) reportCorruption(cause error) error {
+	fs := s.config.FS
+	marker, err := fs.Create(fs.PathJoin(s.config.Directory, corruptionMarker), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = marker.Close()
+	}
+	err = errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, cause), err)
+	s.stop(err)
+	return err
+}
+
+// pebbleLogger sends Pebble's messages to a structured logger.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+const microjoulesPerJoule = 1e6
+
+// usageTable caches every tenant's usage row, so that an update reads nothing.
+type usageTable struct {
+	totals  map[string]*usageTotal
+	changed []*usageTotal
+}
+
+type usageTotal struct {
+	*storepb.Usage
+	isChanged bool
+}
+
+func (s *Store) loadUsage() (usageTable, error) {
+	table := usageTable{totals: map[string]*usageTotal{}}
+	err := scanRecords(s, tableUsage, func(usage *storepb.Usage) {
+		table.totals[usage.Tenant] = &usageTotal{Usage: usage}
+	})
+	return table, err
+}
+
+// updateTotal returns the tenant's row, which the write in progress will include.
+func (u *usageTable) updateTotal(tenant string) *storepb.Usage {
+	total := u.totals[tenant]
+	if total == nil {
+		total = &usageTotal{Usage: &storepb.Usage{Tenant: tenant}}
+		u.totals[tenant] = total
+	}
+	if !total.isChanged {
+		total.isChanged = true
+		u.changed = append(u.changed, total)
+	}
+	return total.Usage
+}
+
+// addTask counts a task that has just finished.
+func (u *usageTable) addTask(task *ledgerpb.Task) {
+	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
+		return
+	}
+	usage := u.updateTotal(task.Tenant)
+	switch task.Status {
+	case ledgerpb.Status_STATUS_SUCCEEDED:
+		usage.SucceededTasks++
+	case ledgerpb.Status_STATUS_FAILED:
+		usage.FailedTasks++
+	case ledgerpb.Status_STATUS_CANCELLED:
+		usage.CancelledTasks++
+	default:
+		usage.RejectedTasks++
+	}
+	usage.EnergyJoules += float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
+	usage.TransferredBytes += task.TransferredBytes
+}
+
+func (u *usageTable) addStorage(tenant string, deltaBytes int64) {
+	if deltaBytes != 0 {
+		u.updateTotal(tenant).StorageBytes += deltaBytes
+	}
+}
+
+func (u *usageTable) addRows(rows *rowBuffer) {
+	for _, total := range u.changed {
+		rows.putRecord(makeNameKey(tableUsage, total.Tenant), total.Usage)
+		total.isChanged = false
+	}
+	u.changed = u.changed[:0]
+}
