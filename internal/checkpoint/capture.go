@@ -21,9 +21,12 @@ type CaptureRequest struct {
 	Object  ObjectID
 	Version Version
 	// State and Result are nil if the version has no such tree.
-	State    *Source
-	Result   *Source
-	Metadata []byte
+	State  *Source
+	Result *Source
+	// RepeatStateOf, if set, replaces State: the version gets the state tree of
+	// that earlier version. The zero Version stands for an empty tree.
+	RepeatStateOf *Version
+	Metadata      []byte
 	// MaxBytes, if positive, bounds the data of both trees together.
 	MaxBytes int64
 }
@@ -49,7 +52,14 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 	}
 	defer o.close()
 	var trees [treeKindCount]*treeCapture
+	var manifests [treeKindCount]*pb.Manifest
 	var totalBytes int64
+	if request.RepeatStateOf != nil {
+		request.State = nil
+		if manifests[StateTree], totalBytes, err = o.readStateManifest(*request.RepeatStateOf); err != nil {
+			return Snapshot{}, err
+		}
+	}
 	for kind, source := range []*Source{request.State, request.Result} {
 		if source == nil {
 			continue
@@ -66,8 +76,10 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 	}
 	w := o.newWriter(totalBytes)
 	defer w.close()
+	if err := w.requireChunks(ctx, listChunks(&record{manifests: manifests})); err != nil {
+		return Snapshot{}, err
+	}
 	quota := &byteQuota{limit: request.MaxBytes}
-	var manifests [treeKindCount]*pb.Manifest
 	for kind, tree := range trees {
 		if tree == nil {
 			continue
@@ -82,6 +94,18 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		return Snapshot{}, err
 	}
 	return captured.Snapshot, w.commit(captured)
+}
+
+// readStateManifest returns the state tree of version, and its size.
+func (o *object) readStateManifest(version Version) (*pb.Manifest, int64, error) {
+	if version == (Version{}) {
+		return &pb.Manifest{ChunkSize: minChunkSize}, 0, nil
+	}
+	stored, err := o.store.readRecord(o.id, version)
+	if err != nil {
+		return nil, 0, err
+	}
+	return stored.manifests[StateTree], stored.State.Bytes, nil
 }
 
 // byteQuota stops a capture as soon as it has seen too much data.

@@ -215,6 +215,21 @@ func TestCaptureNeverReplacesVersion(t *testing.T) {
 	requireRestores(t, store, first.Version, source)
 }
 
+func TestCaptureRepeatsStateOfEarlierVersion(t *testing.T) {
+	source, store := createSource(t, 100_000), NewStore(t.TempDir())
+	first := captureState(t, store, source, 1).Version
+	request := CaptureRequest{Object: testObject, Version: Version{1, 2}, State: createSource(t, 5), RepeatStateOf: &first}
+	second, err := store.Capture(t.Context(), request)
+	requireNoError(t, err)
+	requireNoError(t, store.ReleaseBefore(t.Context(), testObject, second.Version))
+	requireRestores(t, store, second.Version, source)
+
+	writeFileAt(t, listFilesWithSuffix(t, store, packSuffix)[0], 0, []byte("damage"))
+	request.Version, request.RepeatStateOf = Version{1, 3}, &second.Version
+	_, err = store.Capture(t.Context(), request)
+	requireErrorIs(t, err, ErrCorrupt)
+}
+
 func TestReadFileStartsAtOffset(t *testing.T) {
 	source, store := createSource(t, 3*minChunkSize), NewStore(t.TempDir())
 	path := filepath.Join(source.directory, "state")

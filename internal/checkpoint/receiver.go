@@ -106,22 +106,6 @@ func (r *receiver) receiveRecord(main *stream) (*record, error) {
 	return decodeRecord(encoded, r.id, r.version)
 }
 
-// findMissingChunks returns the chunks that must be added, in the given order.
-func (w *writer) findMissingChunks(ctx context.Context, chunks []chunk) ([]chunk, error) {
-	isPresent := make([]bool, len(chunks))
-	err := forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
-		isPresent[index] = w.hasChunk(chunks[index], scratch)
-		return nil
-	})
-	var missing []chunk
-	for index, c := range chunks {
-		if !isPresent[index] {
-			missing = append(missing, c)
-		}
-	}
-	return missing, err
-}
-
 // receiveChunks adds chunks to w, over parallel streams if that pays.
 func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error {
 	if len(chunks) == 0 {

@@ -61,6 +61,30 @@ func (w *writer) hasChunk(c chunk, scratch *buffer) bool {
 	return err == nil
 }
 
+// findMissingChunks returns the chunks that must be added, in the given order.
+func (w *writer) findMissingChunks(ctx context.Context, chunks []chunk) ([]chunk, error) {
+	isPresent := make([]bool, len(chunks))
+	err := forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
+		isPresent[index] = w.hasChunk(chunks[index], scratch)
+		return nil
+	})
+	var missing []chunk
+	for index, c := range chunks {
+		if !isPresent[index] {
+			missing = append(missing, c)
+		}
+	}
+	return missing, err
+}
+
+func (w *writer) requireChunks(ctx context.Context, chunks []chunk) error {
+	missing, err := w.findMissingChunks(ctx, chunks)
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("%d of %d chunks are damaged or missing: %w", len(missing), len(chunks), ErrCorrupt)
+	}
+	return err
+}
+
 func (w *writer) isAdded(digest Digest) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

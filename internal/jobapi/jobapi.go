@@ -25,6 +25,18 @@ const (
 	StateDirectoryVariable = "UMBRA_STATE_DIR"
 	InputDirectoryVariable = "UMBRA_INPUT_DIR"
 	EpochVariable          = "UMBRA_EPOCH"
+	// CheckpointModeVariable, in a spec's environment, says who chooses the states
+	// from which the job may resume.
+	CheckpointModeVariable = "UMBRA_CHECKPOINTS"
+)
+
+// The values of CheckpointModeVariable. The default is automatic until the job's
+// first checkpoint request, and explicit from then on.
+const (
+	// AutomaticCheckpoints allows any state that a crash could leave.
+	AutomaticCheckpoints = "automatic"
+	// ExplicitCheckpoints allows the initial state, and those that the job checkpoints.
+	ExplicitCheckpoints = "explicit"
 )
 
 // The request paths.
@@ -52,7 +64,7 @@ func NewClient() (*Client, error) {
 	return &Client{http.Client{Transport: &http.Transport{DialContext: dial}}}, nil
 }
 
-// StageOutput stages content as an output, which the next checkpoint commits.
+// StageOutput stages content as an output, which the next Checkpoint or success commits.
 // Staging the same name and content again has no effect.
 func (c *Client) StageOutput(ctx context.Context, name string, content io.Reader) error {
 	return c.sendRequest(ctx, http.MethodPut, OutputPrefix+url.PathEscape(name), content)

@@ -84,9 +84,14 @@ func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
 func (j *testJob) RequestCheckpoint(context.Context) error {
 	j.checkpoints <- j.pause()
+	if !j.isConsistent() {
+		j.t.Error("the state is not consistent during a checkpoint request")
+	}
 	j.Resume()
 	return nil
 }
+
+func (j *testJob) isConsistent() bool { return j.Instance.(driver.Cooperating).IsStateConsistent() }
 
 // pause returns the names of the newly staged outputs.
 func (j *testJob) pause() (names []string) {
@@ -243,6 +248,21 @@ func TestOutputsAreStagedOnceAndNeverReplaced(t *testing.T) {
 	}
 	if content, _ := os.ReadFile(filepath.Join(j.ResultDirectory, driver.OutputDirectoryName, "a/one")); string(content) != "1\n" {
 		t.Errorf("a/one = %q, expected its first content", content)
+	}
+}
+
+func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
+	for mode, expected := range map[string]string{"": "true false", "explicit": "false false", "automatic": "true true"} {
+		j := startScript(t, `until test -e proceed; do sleep 0.01; done; umbra checkpoint; echo | umbra stage later; echo x > staged; sleep 600`,
+			func(spec *ledgerpb.Spec) { spec.Exec.Env[jobapi.CheckpointModeVariable] = mode })
+		j.pause()
+		before := j.isConsistent()
+		requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+		j.Resume()
+		waitUntil(t, "the job has staged an output", func() bool { return j.readState("staged") != "" })
+		if names, actual := j.pause(), fmt.Sprint(before, j.isConsistent()); names != nil || actual != expected {
+			t.Errorf("mode %q: outputs = %q, consistency before and after a checkpoint = %s, expected %s", mode, names, actual, expected)
+		}
 	}
 }
 

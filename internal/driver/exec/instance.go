@@ -26,6 +26,7 @@ type instance struct {
 	outputs *outputSet
 	socket  *socketServer
 	gate    pauseGate
+	points  *consistentPoints
 
 	// ctx ends on Stop.
 	ctx      context.Context
@@ -43,6 +44,9 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 		}
 	}()
 	if i.outputs, err = openOutputSet(job, spec.StorageBytes); err != nil {
+		return nil, err
+	}
+	if i.points, err = loadConsistentPoints(job); err != nil {
 		return nil, err
 	}
 	logDirectory := filepath.Join(job.ResultDirectory, driver.LogDirectoryName)
@@ -82,19 +86,17 @@ func (i *instance) awaitExit() {
 	ended := i.sandbox.Wait()
 	i.releaseResources()
 	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
-	var declared []*spooledOutput
 	var err error
 	if exit == (driver.Exit{}) {
-		declared, err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
-		defer i.outputs.discard(declared...)
+		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
 	}
 	// One step, so that no Pause returns the declared outputs before the exit is known.
 	_ = i.gate.runUnpaused(i.ctx, func() error { // fails only after Stop
-		if err == nil {
-			err = i.outputs.stage(declared...)
+		if err == nil && exit == (driver.Exit{}) {
+			err = i.outputs.stageSpooled()
 		}
 		if err != nil {
-			exit.Failure = "commit output_paths: " + err.Error()
+			exit.Failure = "commit outputs: " + err.Error()
 		}
 		i.job.Host.NotifyExit(exit)
 		return nil
@@ -111,7 +113,30 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	for _, pipe := range i.logs {
 		pipe.drain()
 	}
+	i.points.recordPause()
 	return i.outputs.takeStaged(), nil
+}
+
+// IsStateConsistent implements [driver.Cooperating].
+func (i *instance) IsStateConsistent() bool { return i.points.isConsistent() }
+
+// commitCheckpoint commits the state and the spooled outputs for the job, which waits.
+func (i *instance) commitCheckpoint(ctx context.Context) error {
+	err := i.gate.runUnpaused(ctx, func() error {
+		if err := i.points.enter(); err != nil {
+			return err
+		}
+		err := i.outputs.stageSpooled()
+		if err != nil {
+			i.points.leave()
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	defer i.points.leave()
+	return i.job.Host.RequestCheckpoint(ctx)
 }
 
 func (i *instance) Resume() {

@@ -38,8 +38,9 @@ var (
 )
 
 // outputSet is the outputs directory of a job. An output is first spooled to the
-// scratch directory, and then staged by a hard link, so a checkpoint never holds a
-// partial one.
+// scratch directory. It is linked into the outputs directory only when the job
+// asks for a checkpoint or succeeds, so no checkpoint holds a partial output, or
+// one that is ahead of the state.
 type outputSet struct {
 	directory      string
 	spoolDirectory string
@@ -49,9 +50,8 @@ type outputSet struct {
 	mutex      sync.Mutex
 	totalBytes int64
 	totalCount int
-	// The first committedCount outputs are known to be committed.
-	committedCount int
-	staged         []*umbrav1.Output // not yet taken by Pause
+	spooled    []*spooledOutput
+	staged     []*umbrav1.Output // not yet taken by Pause
 }
 
 // spooledOutput is a complete file that is not yet an output.
@@ -77,7 +77,6 @@ func openOutputSet(job driver.Job, stateBytes int64) (*outputSet, error) {
 		}
 		return err
 	})
-	s.committedCount = s.totalCount
 	return s, err
 }
 
@@ -89,25 +88,37 @@ func validateOutputName(name string) error {
 	return nil
 }
 
-// spool copies content to a scratch file. The caller must discard it.
-func (s *outputSet) spool(ctx context.Context, name string, content io.Reader) (*spooledOutput, error) {
+// spool copies content to a scratch file, for the next call of stageSpooled.
+func (s *outputSet) spool(ctx context.Context, name string, content io.Reader) error {
 	if err := validateOutputName(name); err != nil {
-		return nil, err
+		return err
 	}
 	file, err := os.CreateTemp(s.spoolDirectory, "output")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name()}
 	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = s.detectRepeat(output)
 	}
-	if err != nil {
-		s.discard(output)
-		return nil, fmt.Errorf("output %q: %w", name, err)
+	if err == nil && !output.isRepeat {
+		err = s.addSpooled(output)
 	}
-	return output, nil
+	if err != nil || output.isRepeat {
+		s.discard(output)
+	}
+	return err
+}
+
+func (s *outputSet) addSpooled(output *spooledOutput) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.spooled)+len(s.staged) >= maxUncommittedCount {
+		return fmt.Errorf("%w: more than %d outputs in one checkpoint", errOutputLimit, maxUncommittedCount)
+	}
+	s.spooled = append(s.spooled, output)
+	return nil
 }
 
 // spoolWriter bounds the bytes of all spooled files together.
@@ -164,10 +175,13 @@ func (s *outputSet) discard(outputs ...*spooledOutput) {
 	}
 }
 
-// stage adds all of outputs, or none of them.
-func (s *outputSet) stage(outputs ...*spooledOutput) error {
+// stageSpooled stages all the spooled outputs or, after an error, none of them.
+func (s *outputSet) stageSpooled() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	outputs := s.spooled
+	s.spooled = nil
+	defer s.discard(outputs...)
 	var added []*umbrav1.Output
 	var addedBytes int64
 	for _, output := range outputs {
@@ -191,15 +205,12 @@ func (s *outputSet) stage(outputs ...*spooledOutput) error {
 
 // linkOutput gives a spool file its name, unless it is a repeat.
 func (s *outputSet) linkOutput(output *spooledOutput) error {
-	if output.isRepeat {
-		return nil
-	}
 	target := filepath.Join(s.directory, output.Name)
-	if err := os.MkdirAll(filepath.Dir(target), 0o700); err != nil {
-		return err
+	err := os.MkdirAll(filepath.Dir(target), 0o700)
+	if err == nil {
+		err = os.Link(output.spoolPath, target)
 	}
-	err := os.Link(output.spoolPath, target)
-	if errors.Is(err, fs.ErrExist) { // staged since it was spooled
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, syscall.ENOTDIR) { // staged since it was spooled
 		return s.detectRepeat(output)
 	}
 	return err
@@ -211,8 +222,6 @@ func (s *outputSet) checkLimits(addedCount int, addedBytes int64) error {
 		return fmt.Errorf("%w: more than %d bytes in all", errOutputLimit, s.quotaBytes)
 	case s.totalCount+addedCount > maxOutputCount:
 		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
-	case s.totalCount+addedCount-s.committedCount > maxUncommittedCount:
-		return fmt.Errorf("%w: more than %d outputs without a checkpoint", errOutputLimit, maxUncommittedCount)
 	}
 	return nil
 }
@@ -225,54 +234,34 @@ func (s *outputSet) takeStaged() []*umbrav1.Output {
 	return staged
 }
 
-// commitWith calls checkpoint, which commits the outputs staged before the call.
-func (s *outputSet) commitWith(checkpoint func() error) error {
-	s.mutex.Lock()
-	coveredCount := s.totalCount
-	s.mutex.Unlock()
-	if err := checkpoint(); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.committedCount = max(s.committedCount, coveredCount)
-	return nil
-}
-
 // spoolDeclared spools the files at or below paths of the state directory. A
 // symlink counts as its target if that is a file inside the directory.
-func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, paths []string) ([]*spooledOutput, error) {
+func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, paths []string) error {
 	root, err := os.OpenRoot(stateDirectory)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer root.Close()
-	var outputs []*spooledOutput
 	spoolFile := func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
-		}
-		if len(outputs) == maxUncommittedCount {
-			return fmt.Errorf("%w: more than %d files", errOutputLimit, maxUncommittedCount)
 		}
 		file, err := openRegularFile(root, name)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		output, err := s.spool(ctx, name, file)
-		if err == nil {
-			outputs = append(outputs, output)
+		if err := s.spool(ctx, name, file); err != nil {
+			return fmt.Errorf("output %.300q: %w", name, err)
 		}
-		return err
+		return nil
 	}
 	for _, declared := range paths {
 		if err := fs.WalkDir(root.FS(), path.Clean(declared), spoolFile); err != nil {
-			s.discard(outputs...)
-			return nil, err
+			return err
 		}
 	}
-	return outputs, nil
+	return nil
 }
 
 func openRegularFile(root *os.Root, name string) (*os.File, error) {

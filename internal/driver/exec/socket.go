@@ -63,9 +63,9 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	var err error
 	switch {
 	case request.Method == http.MethodPost && request.URL.Path == jobapi.CheckpointPath:
-		err = i.outputs.commitWith(func() error { return i.job.Host.RequestCheckpoint(ctx) })
+		err = i.commitCheckpoint(ctx)
 	case request.Method == http.MethodPut && isOutput:
-		err = s.stageOutput(request, name)
+		err = i.outputs.spool(ctx, name, request.Body)
 	default:
 		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
 		return
@@ -75,16 +75,6 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		return
 	}
 	response.WriteHeader(http.StatusNoContent)
-}
-
-func (s *socketServer) stageOutput(request *http.Request, name string) error {
-	i := s.instance
-	output, err := i.outputs.spool(request.Context(), name, request.Body)
-	if err != nil {
-		return err
-	}
-	defer i.outputs.discard(output)
-	return i.gate.runUnpaused(request.Context(), func() error { return i.outputs.stage(output) })
 }
 
 func selectStatus(err error) int {

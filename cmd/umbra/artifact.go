@@ -1,0 +1,148 @@
+package main
+
+import (
+	"cmp"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/units"
+)
+
+func init() { registerCommand(newArtifactCommand) }
+
+func newArtifactCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "artifact",
+		Short:   "Upload and manage the files that tasks use as inputs",
+		Example: "  umbra artifact upload scene.png",
+	}
+	addClientFlags(command)
+	addTenantFlag(command)
+	command.AddCommand(newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand())
+	return command
+}
+
+func newArtifactUploadCommand() *cobra.Command {
+	var name string
+	command := &cobra.Command{
+		Use:     "upload FILE",
+		Short:   "Store a file on three cells; run it again to resume",
+		Example: "  umbra artifact upload scene.png\n  umbra artifact upload ./build/tiler --name tiler-v2",
+		Args:    cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			info, err := os.Stat(arguments[0])
+			if err != nil {
+				return err
+			}
+			if !info.Mode().IsRegular() {
+				return newUsageError("%s is not a regular file; upload a directory as an archive", arguments[0])
+			}
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			onProgress, eraseProgress := startTransferProgress(command)
+			artifact, err := cluster.UploadArtifact(command.Context(), cluster.tenant, cmp.Or(name, filepath.Base(arguments[0])), file, info.Size(), onProgress)
+			if eraseProgress(); err != nil {
+				return err
+			}
+			return printArtifact(command, artifact)
+		}),
+	}
+	command.Flags().StringVar(&name, "name", "", "name of the artifact (default: the file's name)")
+	return command
+}
+
+func newArtifactDownloadCommand() *cobra.Command {
+	var outputPath string
+	command := &cobra.Command{
+		Use:     "download NAME",
+		Short:   "Write an artifact to a file; run it again to resume",
+		Example: "  umbra artifact download scene.png --output /tmp/scene.png",
+		Args:    cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			onProgress, eraseProgress := startTransferProgress(command)
+			artifact, err := cluster.DownloadArtifact(command.Context(), cluster.tenant, arguments[0], cmp.Or(outputPath, path.Base(arguments[0])), onProgress)
+			if eraseProgress(); err != nil {
+				return err
+			}
+			return printArtifact(command, artifact)
+		}),
+	}
+	command.Flags().StringVarP(&outputPath, "output", "o", "", "`file` to write (default: the artifact's name)")
+	return command
+}
+
+func newArtifactGetCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "get NAME",
+		Short:   "Show an artifact",
+		Example: "  umbra artifact get scene.png",
+		Args:    cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			response, err := umbrav1.NewArtifactServiceClient(cluster).GetArtifact(command.Context(),
+				&umbrav1.GetArtifactRequest{Tenant: cluster.tenant, Name: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return printArtifact(command, response.Artifact)
+		}),
+	}
+}
+
+func newArtifactListCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List artifacts",
+		Example: "  umbra artifact list --json",
+		Args:    cobra.NoArgs,
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, _ []string) error {
+			return printList(command, cluster.ListArtifacts(command.Context(), cluster.tenant), []any{"NAME", "SIZE", "STATE", "EXPIRES"},
+				func(artifact *umbrav1.Artifact) []any {
+					return []any{artifact.Name, units.FormatBytes(artifact.SizeBytes), formatArtifactState(artifact), formatTime(artifact.ExpiresAt)}
+				})
+		}),
+	}
+}
+
+func newArtifactDeleteCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "delete NAME",
+		Short:   "Delete an artifact, once the deadlines of the tasks that use it have passed",
+		Example: "  umbra artifact delete scene.png",
+		Args:    cobra.ExactArgs(1),
+		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			response, err := umbrav1.NewArtifactServiceClient(cluster).DeleteArtifact(command.Context(),
+				&umbrav1.DeleteArtifactRequest{Tenant: cluster.tenant, Name: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return printResult(command, response, func(rows *table) { rows.addRow("Deleted " + arguments[0]) })
+		}),
+	}
+}
+
+func formatArtifactState(artifact *umbrav1.Artifact) string {
+	if artifact.Complete {
+		return "COMPLETE"
+	}
+	return "UPLOADING"
+}
+
+func printArtifact(command *cobra.Command, artifact *umbrav1.Artifact) error {
+	return printResult(command, artifact, func(rows *table) {
+		rows.addField("Name", artifact.Name)
+		rows.addField("State", formatArtifactState(artifact))
+		rows.addField("Size", units.FormatBytes(artifact.SizeBytes))
+		rows.addField("SHA-256", artifact.Sha256)
+		rows.addField("Copies", strings.Join(artifact.Holders, ", "))
+		rows.addField("Expires", formatTime(artifact.ExpiresAt))
+		rows.addField("Pinned until", formatTime(artifact.PinnedUntil))
+	})
+}

@@ -1,0 +1,8 @@
+package driver
+
+// Cooperating is an [Instance] whose job may choose the states from which it resumes.
+type Cooperating interface {
+	// IsStateConsistent reports whether the job can resume from the state that the
+	// last Pause left. If not, a capture repeats the state tree of the previous one.
+	IsStateConsistent() bool
+}
