@@ -1367,7 +1367,7 @@ type Object struct {
 	ExpiresAt int64 `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// An artifact cannot be deleted before this time, because a task may need it.
 	PinnedUntil int64 `protobuf:"varint,8,opt,name=pinned_until,json=pinnedUntil,proto3" json:"pinned_until,omitempty"`
-	// Hexadecimal BLAKE3 digest of an artifact.
+	// Hexadecimal SHA-256 digest of an artifact.
 	Digest    string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	CreatedAt int64  `protobuf:"varint,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Removes the record.
@@ -2098,6 +2098,8 @@ type Quota struct {
 	Weight        int64 `protobuf:"varint,5,opt,name=weight,proto3" json:"weight,omitempty"`
 	LiveTasks     int64 `protobuf:"varint,6,opt,name=live_tasks,json=liveTasks,proto3" json:"live_tasks,omitempty"`
 	StorageBytes  int64 `protobuf:"varint,7,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	// With several shards, the cluster-wide limits that the other fields are a share of.
+	Total         *Quota `protobuf:"bytes,8,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2179,6 +2181,13 @@ func (x *Quota) GetStorageBytes() int64 {
 		return x.StorageBytes
 	}
 	return 0
+}
+
+func (x *Quota) GetTotal() *Quota {
+	if x != nil {
+		return x.Total
+	}
+	return nil
 }
 
 // Setting is an entry of the cluster directory, which shard 0 stores.
@@ -2521,7 +2530,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10object_retention\x18\x04 \x01(\x03R\x0fobjectRetention\x12!\n" +
 	"\fcell_timeout\x18\x05 \x01(\x03R\vcellTimeout\x12)\n" +
 	"\x10platform_timeout\x18\x06 \x01(\x03R\x0fplatformTimeout\x128\n" +
-	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\"\xec\x01\n" +
+	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
@@ -2530,7 +2539,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06weight\x18\x05 \x01(\x03R\x06weight\x12\x1d\n" +
 	"\n" +
 	"live_tasks\x18\x06 \x01(\x03R\tliveTasks\x12#\n" +
-	"\rstorage_bytes\x18\a \x01(\x03R\fstorageBytes\"M\n" +
+	"\rstorage_bytes\x18\a \x01(\x03R\fstorageBytes\x12)\n" +
+	"\x05total\x18\b \x01(\v2\x13.umbra.ledger.QuotaR\x05total\"M\n" +
 	"\aSetting\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -2633,11 +2643,12 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	16, // 30: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
 	17, // 31: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
 	19, // 32: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	19, // 33: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
