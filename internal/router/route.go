@@ -17,10 +17,10 @@ import (
 
 const (
 	// leaderTimeout is how long calls wait for a shard that has stopped
-	// answering. It covers an election after a silent failure. From then on each
-	// call fails after one pass over the replicas, so that an unavailable shard
-	// holds up no stream that also carries requests for other shards.
-	leaderTimeout = 2 * time.Second
+	// answering. It covers an election. From then on each call fails after one
+	// pass over the replicas, so that a client leaves a server that is cut off,
+	// and an unavailable shard holds up no stream that also serves other shards.
+	leaderTimeout = 700 * time.Millisecond
 	minRetryDelay = 2 * time.Millisecond
 	maxRetryDelay = 100 * time.Millisecond
 	// outageGap is the time without a failed attempt after which an outage counts as over.
@@ -188,6 +188,8 @@ func (r *Router) serveCall(ctx context.Context, call *shardpb.Call) *shardpb.Ans
 		code = codes.ResourceExhausted
 	case errors.Is(err, store.ErrCursorExpired):
 		code = codes.OutOfRange
+	case errors.Is(err, store.ErrInvalidPageToken):
+		code = codes.InvalidArgument
 	case code == codes.Unknown:
 		code = codes.Unavailable
 	}

@@ -178,13 +178,13 @@ func (c *Core) setResult(queued queuedCommand, result *ledgerpb.Result) {
 // answerFromFinishedTask answers a command that names a finished task or a pointer, which the planner does not see.
 func answerFromFinishedTask(command *ledgerpb.Command, task *ledgerpb.Task) *ledgerpb.Result {
 	switch submit := command.GetSubmit(); {
-	case task.Status == ledgerpb.Status_STATUS_FORWARDED:
 	case submit != nil && !proto.Equal(submit.Spec, task.Spec):
 		return &ledgerpb.Result{
 			Refusal: ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
 			Message: fmt.Sprintf("request_id=%q was submitted with another spec", task.RequestId),
 		}
-	case command.GetApprove() != nil && !(command.GetApprove().Approved && task.Approved):
+	case task.Status == ledgerpb.Status_STATUS_FORWARDED:
+	case command.GetApprove() != nil && (!command.GetApprove().Approved || !task.Approved):
 		return &ledgerpb.Result{
 			Refusal: ledgerpb.Refusal_REFUSAL_WRONG_STATE,
 			Message: fmt.Sprintf("request_id=%q has finished, and needs no approval", task.RequestId),

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,9 @@ const (
 	pageRowLimit  = 20000
 	pageByteLimit = 2 << 20
 )
+
+// ErrInvalidPageToken means that a token is not from the same list.
+var ErrInvalidPageToken = errors.New("page_token is not from this list")
 
 // Page selects part of a list. Each list method also returns the next page's
 // token, which is nil after the last page and valid on every replica.
@@ -129,8 +133,11 @@ func decodeRow[R any, M message[R]](s *Store) func(key, value []byte) (M, error)
 }
 
 // listRows returns one page of the rows with the given prefix. read returns nil
-// to skip a row. A token is a key, and cannot lead outside the prefix.
+// to skip a row. A token is a key.
 func listRows[R any, M message[R]](s *Store, prefix []byte, page Page, read func(key, value []byte) (M, error)) (records []M, nextToken []byte, err error) {
+	if len(page.Token) > 0 && !bytes.HasPrefix(page.Token, prefix) {
+		return nil, nil, ErrInvalidPageToken
+	}
 	rowCount, byteCount := 0, 0
 	err = s.scanRows(prefix, page.Token, func(key, value []byte) (bool, error) {
 		if len(records) == page.Size || rowCount == pageRowLimit || byteCount >= pageByteLimit {
