@@ -11,25 +11,20 @@ func (c *Cell) MayRead(objectID uint64, peerCell string) bool {
 	return peerCell == "" || ledger.FindReplica(c.findObject(objectID).getRecord(), peerCell) != nil
 }
 
-// BeginPush reports whether the schedule lets peerCell push an object to this
-// cell. If so, nothing of the object is deleted until EndPush, except versions
-// older than the acknowledged one.
-func (c *Cell) BeginPush(objectID uint64, peerCell string) bool {
+// BeginPush admits a push of an object from peerCell, and returns the grant for
+// its receipt. The grant is 0 if the schedule does not designate both cells, or
+// not yet. Otherwise nothing of the object is deleted until EndPush, except
+// versions older than the acknowledged one.
+func (c *Cell) BeginPush(objectID uint64, peerCell string) (grant uint64) {
 	o := c.findObject(objectID)
 	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) ||
 		o.operation != nil && o.operation.Kind == OperationDelete {
-		return false
+		return 0
 	}
 	o.isStored = true
 	o.pushCount++
 	c.store.receptionCount++
-	return true
-}
-
-// GetGrant returns the grant for the receipt of a push in progress, or 0 if the
-// object has been released. The data is deleted only after the grant has ended.
-func (c *Cell) GetGrant(objectID uint64) uint64 {
-	return ledger.FindReplica(c.findObject(objectID).getRecord(), c.config.Name).GetGrant()
+	return o.replica.Grant
 }
 
 // RecordReceived records that a push has delivered a version, which is now verified.

@@ -14,7 +14,12 @@ const (
 	minReceiveDivisor = 16
 	// receiveMarginPercent of the free heat stays unused, for the bursts of a token bucket.
 	receiveMarginPercent = 10
+	// heatPollInterval is how often a cell that waits for heat to decay looks again.
+	heatPollInterval = 100
 )
+
+// HeatDecayTime is for how long received bytes count toward a cell's heat.
+const HeatDecayTime = 1_200
 
 // Reading is what a cell senses.
 type Reading struct {
@@ -44,10 +49,19 @@ type budget struct {
 	// demand and granted are the totals of the jobs.
 	demand, granted load
 	draw            Draw
+	wakeAt          int64
+
+	recentBytes int64
+	// freeHeat is what the jobs left at the last grant. When it last fell,
+	// reception had caused residualHeat, which is gone by residualUntil.
+	freeHeat, residualHeat, residualUntil int64
 }
 
 // SetReading sets the sensed limits.
 func (c *Cell) SetReading(reading Reading) { c.budget.reading = reading }
+
+// SetRecentBytes sets the bytes that the cell has received in the last HeatDecayTime.
+func (c *Cell) SetRecentBytes(byteCount int64) { c.budget.recentBytes = byteCount }
 
 // updateDemand sets what the job's profile grants now, and wakes the job when that changes.
 func (c *Cell) updateDemand(j *job) {
@@ -81,28 +95,80 @@ func (c *Cell) setDemand(j *job, demand load) {
 // enforceLimits grants power to the jobs, and the remaining heat to reception.
 func (c *Cell) enforceLimits() {
 	b := &c.budget
+	b.wakeAt = Never
 	limit := load{b.reading.Power, b.reading.Heat}
 	if c.store.receptionCount > 0 {
 		limit.heat = max(0, limit.heat-b.reading.TransferHeat/minReceiveDivisor)
 	}
-	if b.demand.fitsIn(limit) {
+	// Heat that has not decayed delays an increase, but takes nothing from a job.
+	recentHeat := b.reading.TransferHeat * min(b.recentBytes, b.reading.LinkRate) / max(1, b.reading.LinkRate)
+	presentLimit := load{limit.power, min(limit.heat, max(b.granted.heat, b.reading.Heat-recentHeat))}
+	jobHeat := b.demand.heat
+	if b.demand.fitsIn(presentLimit) {
 		c.applyGrants(c.visitedJobs, nil)
 		if b.granted != b.demand { // A cut has ended.
 			c.applyGrants(c.jobs, nil)
 		}
 	} else {
 		jobs := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
-		c.applyGrants(jobs, shed(jobs, limit))
+		grants := shed(jobs, limit)
+		if jobHeat = sumLoads(grants).heat; jobHeat > presentLimit.heat {
+			// Increases wait, so that a new job does not displace one that runs.
+			grants = capGrants(jobs, grants, presentLimit)
+			b.wakeAt = c.now + heatPollInterval
+		}
+		c.applyGrants(jobs, grants)
 	}
-	draw := Draw{Power: b.granted.power, Heat: b.granted.heat, ReceiveRate: b.reading.LinkRate}
-	usableHeat := (b.reading.Heat - b.granted.heat) * (100 - receiveMarginPercent) / 100
-	if freeHeat := b.reading.Heat - b.granted.heat; freeHeat < b.reading.TransferHeat {
-		draw.ReceiveRate = b.reading.LinkRate * usableHeat / b.reading.TransferHeat
-	}
+	draw := Draw{Power: b.granted.power, Heat: b.granted.heat, ReceiveRate: c.computeReceiveRate(b.reading.Heat-jobHeat, recentHeat)}
 	if draw != b.draw {
 		b.draw = draw
 		c.effects.SetDraw(draw)
 	}
+}
+
+// computeReceiveRate returns the rate whose heat fits in freeHeat. Heat from a
+// higher rate adds to that of the new one until it has decayed.
+func (c *Cell) computeReceiveRate(freeHeat, recentHeat int64) int64 {
+	b := &c.budget
+	if freeHeat < b.freeHeat && recentHeat > 0 {
+		b.residualHeat, b.residualUntil = recentHeat, c.now+HeatDecayTime
+	}
+	b.freeHeat = freeHeat
+	if freeHeat >= b.reading.TransferHeat {
+		return b.reading.LinkRate
+	}
+	if c.now < b.residualUntil {
+		freeHeat = max(0, freeHeat-min(b.residualHeat, recentHeat))
+		b.wakeAt = c.now + heatPollInterval
+	}
+	return b.reading.LinkRate * (freeHeat * (100 - receiveMarginPercent) / 100) / b.reading.TransferHeat
+}
+
+func sumLoads(loads []load) (total load) {
+	for _, l := range loads {
+		total = total.add(l)
+	}
+	return total
+}
+
+// capGrants returns grants without the increases that do not fit in limit.
+func capGrants(jobs []*job, grants []load, limit load) []load {
+	capped := slices.Clone(grants)
+	for index, j := range jobs {
+		if grants[index].heat > j.granted.heat && grants[index].power >= j.granted.power {
+			capped[index] = j.granted
+		}
+	}
+	total := sumLoads(capped)
+	if !total.fitsIn(limit) { // A segment has more heat for less power.
+		return shed(jobs, limit)
+	}
+	for index, grant := range grants {
+		if raised := total.add(grant).subtract(capped[index]); raised.fitsIn(limit) {
+			capped[index], total = grant, raised
+		}
+	}
+	return capped
 }
 
 // applyGrants gives each job its entry in grants, or its demand if grants is

@@ -155,9 +155,6 @@ func (c *Cell) EndSession(now int64) {
 	}
 }
 
-// IsSynchronized reports whether the current session has delivered a full schedule.
-func (c *Cell) IsSynchronized() bool { return c.isSynchronized }
-
 // IsPlatformEvacuating reports whether periodic checkpoints must yield the link.
 func (c *Cell) IsPlatformEvacuating() bool { return c.flags.GetPlatformEvacuating() }
 
@@ -202,7 +199,7 @@ func (c *Cell) Advance(now int64) {
 		c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool { return j.isObsolete })
 	}
 	c.advanceObjects()
-	c.wakeAt = min(c.store.scrubAt, c.store.retryAt)
+	c.wakeAt = min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt)
 	for _, j := range c.jobs {
 		c.wakeAt = min(c.wakeAt, j.wakeAt)
 	}

@@ -144,7 +144,7 @@ func (c *Cell) startCapture(j *job) {
 	}
 	c.getObject(j.id).isStored = true
 	c.startJobOperation(j, &Operation{
-		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, MaxBytes: record.ReservedBytes,
+		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone,
 	})
 }
 

@@ -88,11 +88,11 @@ type Operation struct {
 	Cells   []string
 	// WorkDone is the job's total work at a capture, in microjoules.
 	WorkDone int64
-	// MaxBytes bounds the data of a capture.
-	MaxBytes int64
 	// Scrub makes a check read every chunk.
 	Scrub bool
-	// IsFinal tells a check that no job will resume from Content.
+	// IsCounted tells a check that the ledger counts this copy, so that its absence is a loss.
+	IsCounted bool
+	// IsFinal tells a check or a fetch that no job will resume from Content.
 	IsFinal bool
 }
 

@@ -205,7 +205,15 @@ func (c *Cell) startJobOperation(j *job, operation *Operation) {
 		operation.Task = j.task
 	}
 	j.operation, j.isCancelled = operation, false
+	c.countStaging(operation, 1)
 	c.effects.StartOperation(operation)
+}
+
+// countStaging counts an operation that copies a task's inputs as a reception.
+func (c *Cell) countStaging(operation *Operation, delta int) {
+	if (operation.Kind == OperationStart || operation.Kind == OperationPrepare) && len(operation.Task.Spec.Inputs) > 0 {
+		c.store.receptionCount += delta
+	}
 }
 
 func (c *Cell) cancelOperation(j *job) {
@@ -218,6 +226,7 @@ func (c *Cell) cancelOperation(j *job) {
 func (c *Cell) completeJobOperation(j *job, result Result) {
 	operation := j.operation
 	j.operation, j.wakeAt = nil, 0
+	c.countStaging(operation, -1)
 	if o := c.findObject(j.id); o != nil {
 		c.queueObject(o)
 	}

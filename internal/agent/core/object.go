@@ -165,7 +165,8 @@ func (c *Cell) advanceObject(o *object) {
 	case !isSameContent(o.checked, content):
 		// A copy that the ledger does not count must be read before the cell claims it.
 		c.startObjectOperation(o, &Operation{
-			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(), IsFinal: o.record.ExpiresAt != 0,
+			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(),
+			IsCounted: o.replica.GetVerified(), IsFinal: o.record.ExpiresAt != 0,
 		})
 	case o.isHeld != o.replica.GetVerified() || o.isHeld && o.replica.GetFetching():
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
@@ -177,7 +178,7 @@ func (c *Cell) advanceObject(o *object) {
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.replica.GetFetching():
 		o.isStored = true
-		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
+		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o), IsFinal: o.record.ExpiresAt != 0})
 	}
 }
 
@@ -243,7 +244,7 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	case operation.Kind == OperationCheck && o.isCancelled:
 	case operation.Kind == OperationCheck && result.Status == StatusLost:
 		o.checked, o.isHeld = operation.Content, false
-		o.isSuspect = o.isSuspect || operation.Scrub && o.replica.GetVerified()
+		o.isSuspect = o.isSuspect || operation.IsCounted
 	case operation.Kind == OperationCheck && result.Status == StatusOK:
 		o.checked, o.isHeld = operation.Content, true
 		o.isSuspect = o.isSuspect && !operation.Scrub

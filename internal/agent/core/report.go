@@ -35,12 +35,13 @@ func (c *Cell) sendReport(report *ledgerpb.Report) uint64 {
 
 // ApplyResult records that the planner has answered a report. The updates that
 // precede the result show whether it was accepted, so the refusal is not needed:
-// a commit that they do not cover is replicated and reported again.
-func (c *Cell) ApplyResult(now int64, number uint64) {
+// a commit that they do not cover is replicated and reported again. It
+// returns false if nothing awaited the result.
+func (c *Cell) ApplyResult(now int64, number uint64) bool {
 	c.now = max(c.now, now)
 	j := c.reporters[number]
 	if j == nil {
-		return
+		return false
 	}
 	delete(c.reporters, number)
 	if k := j.report.commit; k == j.commit {
@@ -48,6 +49,7 @@ func (c *Cell) ApplyResult(now int64, number uint64) {
 		j.retry.recordFailure(c.now)
 	}
 	j.report, j.wakeAt = pendingReport{}, 0
+	return true
 }
 
 func (c *Cell) reportCommit(j *job) {

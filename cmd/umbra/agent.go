@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/agent"
+	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+func init() { registerCommand(newAgentCommand) }
+
+type agentFlags struct {
+	config                              agent.Config
+	credentialsDirectory, faultSocket   string
+	listenAddress, metricsListenAddress string
+	execConfig                          exec.Config
+	isExecDisabled                      bool
+	isDebug                             bool
+}
+
+func newAgentCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "agent",
+		Short: "Run the jobs and store the checkpoints of the cells that the credentials name",
+		Example: `  umbra agent --credentials-dir /etc/umbra/p0-c3 --data-dir /var/lib/umbra/agent \
+    --hardware 127.0.0.1:7445 --listen 10.0.1.3:7444`,
+		Args: cobra.NoArgs,
+	}
+	options := agentFlags{config: agent.Config{ScrubInterval: agent.DefaultScrubInterval}}
+	config, flags := &options.config, command.Flags()
+	flags.StringVar(&options.credentialsDirectory, "credentials-dir", "", "`directory` with the agent's credentials, outside --data-dir")
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "`directory` for checkpoints and running jobs")
+	flags.StringVar(&config.HardwareAddress, "hardware", "", "`address` of the sensor: the simulator or a hardware adapter")
+	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:0", "`address` for checkpoint transfers")
+	flags.StringVar(&config.TransferAddress, "advertise", "", "`address` at which other nodes reach --listen (default: --listen)")
+	flags.StringVar(&config.Platform, "platform", "", "`name` of the cells' platform (default: a cell's name up to its last hyphen)")
+	flags.Var(newBytesValue(&config.StorageBytes), "storage", "storage that each cell offers (default: 70% of the file system)")
+	flags.Var(newBytesValue(&config.MemoryBytes), "memory", "memory that each cell offers (default: 70% of the machine's)")
+	flags.Var(newDurationValue(&config.ScrubInterval), "scrub-interval", "time in which every stored copy is read and checked once")
+	flags.StringVar(&options.metricsListenAddress, "metrics-listen", "", "`address` that serves /metrics over plain HTTP (default: none)")
+	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
+	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
+	flags.BoolVar(&options.isDebug, "debug", false, "also log each operation and each failed incoming transfer")
+	flags.StringVar(&options.faultSocket, "fault-socket", "", "`path` of a socket through which tests inject faults")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {
+			return newUsageError("--credentials-dir, --data-dir and --hardware are required")
+		}
+		return runAgent(command, options)
+	}
+	return command
+}
+
+func runAgent(command *cobra.Command, options agentFlags) (err error) {
+	config := options.config
+	level := slog.LevelInfo
+	if options.isDebug {
+		level = slog.LevelDebug
+	}
+	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
+		return err
+	}
+	if config.Injector, err = fault.Listen(options.faultSocket); err != nil {
+		return err
+	}
+	defer config.Injector.Close()
+	if config.Listener, err = net.Listen("tcp", options.listenAddress); err != nil {
+		return err
+	}
+	defer config.Listener.Close()
+	if config.TransferAddress == "" && config.Listener.Addr().(*net.TCPAddr).IP.IsUnspecified() {
+		return newUsageError("--listen is %s, which other nodes cannot dial: pass --advertise", options.listenAddress)
+	}
+	config.TransferAddress = cmp.Or(config.TransferAddress, config.Listener.Addr().String())
+	if options.metricsListenAddress != "" {
+		listener, err := net.Listen("tcp", options.metricsListenAddress)
+		if err != nil {
+			return err
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		config.Metrics = registry
+		server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 10 * time.Second}
+		defer server.Close()
+		go server.Serve(listener) //nolint:errcheck // It returns only when it is closed.
+	}
+	if options.isExecDisabled {
+		config.ExecUnavailable = "the agent runs with --disable-exec"
+	} else if execDriver, err := exec.New(options.execConfig); err != nil {
+		config.ExecUnavailable = err.Error()
+	} else {
+		config.ExecDriver = execDriver
+	}
+	return agent.Run(command.Context(), config)
+}

@@ -1,0 +1,186 @@
+// Package agent runs the cells of one `umbra agent` process.
+//
+// Every decision is made by a [core.Cell]. This package connects it to the world:
+// sessions with the servers, the hardware sensor, the job drivers, the chunk
+// store and the transfer listener. A cell has a mutex and a timer but no
+// goroutine of its own, so an idle one costs only memory, and a job without data
+// starts and ends on the goroutine that delivers its record or its timer.
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+// DefaultScrubInterval is the default of Config.ScrubInterval.
+const DefaultScrubInterval = 24 * time.Hour
+
+// Config describes an agent process.
+type Config struct {
+	// Credentials name the process's cells and the servers.
+	Credentials   *pki.Credentials
+	DataDirectory string
+	// Platform is that of every cell. If it is empty, a cell's platform is the
+	// part of its name before the last hyphen.
+	Platform string
+	// HardwareAddress is the host:port of the sensor.
+	HardwareAddress string
+	// Listener accepts checkpoint transfers. Peers reach it at TransferAddress.
+	Listener        net.Listener
+	TransferAddress string
+	// StorageBytes and MemoryBytes are each cell's capacity. Zero selects a share of the machine's.
+	StorageBytes, MemoryBytes int64
+	// ScrubInterval is the time in which every stored copy is read once. Zero disables scrubbing.
+	ScrubInterval time.Duration
+	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
+	ExecDriver      driver.Driver
+	ExecUnavailable string
+	// Injector may be nil.
+	Injector *fault.Injector
+	Logger   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// agent is the state that the cells of a process share.
+type agent struct {
+	Config
+	// ctx ends when the process shuts down.
+	ctx       context.Context
+	startedAt time.Time
+	record    *ledgerpb.Agent
+	// cells is in order of name. It and cellsByName never change.
+	cells       []*cell
+	cellsByName map[string]*cell
+	exits       *exitLog
+	sensor      *sensor
+	metrics     *metrics
+	// goroutines tracks everything that Run waits for.
+	goroutines sync.WaitGroup
+}
+
+// Run serves the cells until ctx ends, and then stops their jobs. It closes config.Listener.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	identity := config.Credentials.Identity()
+	if identity.Role != pki.RoleAgent {
+		return fmt.Errorf("the credentials are those of %s, expected an agent's", identity)
+	}
+	directory, err := openDataDirectory(config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	defer directory.close()
+	a := &agent{Config: config, ctx: ctx, startedAt: time.Now(), cellsByName: map[string]*cell{}}
+	if a.record, err = a.describeProcess(directory.diskID); err != nil {
+		return err
+	}
+	if a.exits, err = openExitLog(config.DataDirectory, config.Injector); err != nil {
+		return err
+	}
+	a.sensor = newSensor(a)
+	if err := a.createCells(identity.Cells); err != nil {
+		return err
+	}
+	if a.metrics, err = newMetrics(a); err != nil {
+		return err
+	}
+	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable)
+	a.goroutines.Go(a.sensor.run)
+	a.goroutines.Go(a.acceptTransfers)
+	a.goroutines.Go(a.startSessions)
+	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Injector.DialContext) })
+	a.goroutines.Go(func() { a.exits.run(ctx, a.Logger) })
+	<-ctx.Done()
+	for _, c := range a.cells {
+		c.close()
+	}
+	a.goroutines.Wait()
+	for _, c := range a.cells {
+		err = errors.Join(err, c.removeWorkspaces())
+	}
+	return errors.Join(err, a.exits.flush(0))
+}
+
+func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
+	record := &ledgerpb.Agent{
+		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(),
+		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: a.ExecUnavailable,
+	}
+	storageBytes, memoryBytes, err := measureCapacity(a.DataDirectory)
+	if record.StorageBytes == 0 {
+		record.StorageBytes = storageBytes
+	}
+	if record.MemoryBytes == 0 {
+		record.MemoryBytes = memoryBytes
+	}
+	return record, err
+}
+
+func (a *agent) createCells(names []string) error {
+	savedExits := a.exits.groupByCell()
+	for _, name := range names {
+		platform := a.Platform
+		if platform == "" {
+			index := strings.LastIndexByte(name, '-')
+			if index <= 0 {
+				return fmt.Errorf("cell %q is not named PLATFORM-CELL, so its platform must be given", name)
+			}
+			platform = name[:index]
+		}
+		c, err := newCell(a, name, platform, savedExits[name])
+		if err != nil {
+			return fmt.Errorf("open cell %s: %w", name, err)
+		}
+		a.cells, a.cellsByName[name] = append(a.cells, c), c
+	}
+	return nil
+}
+
+// getTime returns the milliseconds since the process started, on the monotonic clock.
+func (a *agent) getTime() int64 { return time.Since(a.startedAt).Milliseconds() }
+
+// signal wakes one goroutine. Notifications that it has not yet consumed merge into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for duration, and reports whether ctx is still live.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// computeRetryDelay returns a jittered, exponential delay. Its cap is well below
+// the silence after which the planner calls a cell unreachable.
+func computeRetryDelay(failureCount int) time.Duration {
+	limit := min(time.Second, 20*time.Millisecond<<min(failureCount, 8))
+	return limit/4 + rand.N(limit*3/4)
+}

@@ -1,0 +1,200 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"sync"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// cell runs one core.Cell, and implements its core.Effects.
+type cell struct {
+	agent          *agent
+	name, platform string
+	directory      string
+	store          *checkpoint.Store
+	transport      *checkpoint.Transport
+	sendLimiter    *checkpoint.Limiter
+	receiveLimiter *checkpoint.Limiter
+	meter          receiveMeter
+	// session is set before the first update arrives, and so before any report or operation.
+	session *session
+	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
+	pendingDraw   core.Draw
+	isDrawPending bool
+
+	mutex    sync.Mutex
+	core     *core.Cell
+	isClosed bool
+	timer    *time.Timer
+	// timerAt is the time for which timer is set.
+	timerAt     int64
+	receiveRate int64
+	isYielding  bool
+	cancels     map[*core.Operation]context.CancelFunc
+	workspaces  map[uint64]*workspace
+	// advanced, if not nil, is closed by the next advance.
+	advanced chan struct{}
+}
+
+func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*cell, error) {
+	c := &cell{
+		agent: a, name: name, platform: platform, directory: filepath.Join(a.DataDirectory, "cells", name),
+		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerAt: core.Never,
+		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{},
+	}
+	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
+	c.store.Faults = a.Injector
+	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
+		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
+		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter,
+	})
+	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds()}
+	storedObjects, err := c.store.ListObjects()
+	for _, id := range storedObjects {
+		config.StoredObjects = append(config.StoredObjects, uint64(id))
+	}
+	c.core = core.NewCell(config, c)
+	c.timer = time.AfterFunc(math.MaxInt64, func() { c.update(func(int64) { c.timerAt = core.Never }) })
+	// No instance outlives its agent, so the directories of the last process are garbage.
+	return c, errors.Join(err, checkpoint.RemoveTree(c.getJobsDirectory()))
+}
+
+func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }
+
+// update passes input to the core, and lets the core act.
+func (c *cell) update(input func(now int64)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.agent.getTime()
+	input(now)
+	if !c.isClosed {
+		c.advance(now)
+	}
+}
+
+func (c *cell) advance(now int64) {
+	if c.session != nil {
+		c.core.SetClockOffset(c.session.clock.getOffset())
+	}
+	c.core.SetRecentBytes(c.meter.addBytes(now, 0))
+	c.core.Advance(now)
+	// A timer that fires too early is harmless, so it is never postponed.
+	if wakeAt := c.core.NextWakeTime(); wakeAt < c.timerAt {
+		c.timerAt = wakeAt
+		c.timer.Reset(time.Duration(wakeAt)*time.Millisecond - time.Since(c.agent.startedAt))
+	}
+	if isYielding := c.core.IsPlatformEvacuating(); isYielding != c.isYielding {
+		c.isYielding = isYielding
+		maxPriority := checkpoint.Priority(math.MaxInt64)
+		if isYielding {
+			maxPriority = computePriority(core.PurposePeriodic, 0) - 1
+		}
+		c.sendLimiter.SetMaxPriority(maxPriority)
+		c.receiveLimiter.SetMaxPriority(maxPriority)
+	}
+	if c.advanced != nil {
+		close(c.advanced)
+		c.advanced = nil
+	}
+}
+
+// waitUntil blocks until condition, which runs as input to the core, returns true.
+func (c *cell) waitUntil(ctx context.Context, condition func() bool) error {
+	for {
+		c.mutex.Lock()
+		if condition() {
+			c.mutex.Unlock()
+			c.update(func(int64) {})
+			return nil
+		}
+		if c.advanced == nil {
+			c.advanced = make(chan struct{})
+		}
+		advanced := c.advanced
+		c.mutex.Unlock()
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// close makes the cell start nothing more.
+func (c *cell) close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.timer.Stop()
+}
+
+func (c *cell) setReading(reading core.Reading) {
+	c.sendLimiter.SetRate(float64(reading.LinkRate))
+	c.update(func(int64) { c.core.SetReading(reading) })
+}
+
+func (c *cell) StartOperation(operation *core.Operation) {
+	ctx, cancel := context.WithCancel(c.agent.ctx)
+	c.cancels[operation] = cancel
+	c.agent.goroutines.Go(func() {
+		defer cancel()
+		startedAt := time.Now()
+		result := c.runOperation(ctx, operation)
+		c.recordOperation(ctx, operation, result, time.Since(startedAt))
+		c.update(func(now int64) {
+			delete(c.cancels, operation)
+			if c.agent.ctx.Err() == nil {
+				c.core.CompleteOperation(now, operation, result)
+			}
+		})
+	})
+}
+
+func (c *cell) recordOperation(ctx context.Context, operation *core.Operation, result core.Result, duration time.Duration) {
+	c.agent.metrics.recordOperation(operation, result, duration)
+	level := slog.LevelDebug
+	// A check that finds no copy is the normal start of a fetch.
+	isExpected := operation.Kind == core.OperationCheck && !operation.IsCounted
+	if result.Status != core.StatusOK && ctx.Err() == nil && !isExpected {
+		level = slog.LevelWarn
+	}
+	c.agent.Logger.Log(ctx, level, operation.Kind.String(), "cell", c.name, "id", operation.ID, "purpose", operation.Purpose,
+		"status", result.Status.String(), "error", result.Message, "seconds", duration.Seconds(), "bytes_sent", result.BytesSent)
+}
+
+func (c *cell) CancelOperation(operation *core.Operation) { c.cancels[operation]() }
+
+func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
+	c.session.queueReport(number, report)
+}
+
+func (c *cell) SetPowerShare(taskID uint64, share float64) {
+	c.workspaces[taskID].instance.SetPowerShare(share)
+}
+
+func (c *cell) SetDraw(draw core.Draw) {
+	if draw.ReceiveRate != c.receiveRate {
+		c.receiveRate = draw.ReceiveRate
+		c.receiveLimiter.SetRate(float64(draw.ReceiveRate))
+	}
+	c.agent.sensor.queueDraw(c, draw)
+}
+
+func (c *cell) RecordEvent(event *umbrav1.JobEvent) { c.agent.sensor.queueEvent(event) }
+
+func (c *cell) AcknowledgeRequests(taskID, ticket uint64) {
+	c.workspaces[taskID].answeredTicket = ticket
+}
+
+func (c *cell) SaveExit(exit *ledgerpb.ExitReport) { c.agent.exits.saveExit(c.name, exit) }
+
+func (c *cell) ForgetExit(taskID uint64) { c.agent.exits.forgetExit(c.name, taskID) }

@@ -1,0 +1,211 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// runOperation does the work of an operation, without the cell's mutex.
+func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core.Result {
+	var result core.Result
+	var err error
+	switch operation.Kind {
+	case core.OperationPrepare:
+		err = c.getWorkspace(operation.ID).prepare(ctx, operation)
+	case core.OperationStart:
+		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
+	case core.OperationCapture:
+		result.Content, result.Outputs, err = c.getWorkspace(operation.ID).capture(ctx, operation)
+	case core.OperationStop:
+		err = c.getWorkspace(operation.ID).remove()
+	case core.OperationReplicate:
+		result, err = c.replicate(ctx, operation)
+	case core.OperationCheck:
+		err = c.checkCopy(ctx, operation)
+	case core.OperationFetch:
+		err = c.fetchCopy(ctx, operation)
+	case core.OperationDelete:
+		id := checkpoint.ObjectID(operation.ID)
+		err = c.releaseVersions(id, nil, func() error { return c.store.ReleaseObject(id) })
+	}
+	if err != nil {
+		result.Status, result.Message = classifyError(err), err.Error()
+	}
+	return result
+}
+
+func classifyError(err error) core.Status {
+	switch {
+	case errors.Is(err, driver.ErrJobFailed), errors.Is(err, checkpoint.ErrTooLarge):
+		return core.StatusJobFailed
+	case errors.Is(err, checkpoint.ErrNotFound), errors.Is(err, checkpoint.ErrCorrupt):
+		return core.StatusLost
+	}
+	return core.StatusFailed
+}
+
+// computePriority orders transfers by purpose, and then by move attempt.
+func computePriority(purpose core.Purpose, moveAttempt uint64) checkpoint.Priority {
+	const attemptBits = 56
+	return checkpoint.Priority(uint64(purpose)<<attemptBits | moveAttempt&(1<<attemptBits-1))
+}
+
+func getVersion(content *ledgerpb.Content) checkpoint.Version {
+	return checkpoint.Version{Epoch: content.GetEpoch(), Sequence: content.GetSequence()}
+}
+
+func describeSnapshot(snapshot checkpoint.Snapshot) *ledgerpb.Content {
+	content := &ledgerpb.Content{
+		Epoch: snapshot.Version.Epoch, Sequence: snapshot.Version.Sequence,
+		StateBytes: snapshot.State.Bytes, ResultBytes: snapshot.Result.Bytes,
+	}
+	if snapshot.State.Exists() {
+		content.StateTree = snapshot.State.Digest[:]
+	}
+	if snapshot.Result.Exists() {
+		content.ResultTree = snapshot.Result.Digest[:]
+	}
+	return content
+}
+
+// matchSnapshot returns an error unless snapshot has the trees that the ledger names in expected.
+func matchSnapshot(snapshot checkpoint.Snapshot, expected *ledgerpb.Content) error {
+	actual := describeSnapshot(snapshot)
+	if len(expected.StateTree) > 0 && !bytes.Equal(actual.StateTree, expected.StateTree) || !bytes.Equal(actual.ResultTree, expected.ResultTree) {
+		return fmt.Errorf("object %d version %s has trees %x and %x, expected %x and %x: %w", snapshot.Object, snapshot.Version,
+			actual.StateTree, actual.ResultTree, expected.StateTree, expected.ResultTree, checkpoint.ErrCorrupt)
+	}
+	return nil
+}
+
+// findSnapshot returns the stored version that content names.
+func (c *cell) findSnapshot(id checkpoint.ObjectID, content *ledgerpb.Content) (checkpoint.Snapshot, error) {
+	snapshot, err := c.store.GetSnapshot(id, getVersion(content))
+	if err != nil {
+		return snapshot, err
+	}
+	return snapshot, matchSnapshot(snapshot, content)
+}
+
+func (c *cell) replicate(ctx context.Context, operation *core.Operation) (core.Result, error) {
+	chain := make([]checkpoint.Peer, len(operation.Cells))
+	for index, name := range operation.Cells {
+		chain[index].Name = name
+	}
+	if operation.Purpose == core.PurposeHandoff {
+		c.reachPoint(ctx, fault.PointPaused, operation.Task)
+	}
+	priority := computePriority(operation.Purpose, operation.Task.Move.GetAttempt())
+	receipts, err := c.transport.Replicate(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority)
+	var result core.Result
+	for _, receipt := range receipts {
+		if receipt.Err != nil {
+			if err == nil {
+				c.agent.Logger.Warn("replica failed", "cell", c.name, "id", operation.ID, "peer", receipt.Peer, "error", receipt.Err)
+			}
+			continue
+		}
+		if result.Receipts == nil {
+			result.BytesSent = receipt.BytesReceived
+		}
+		result.Receipts = append(result.Receipts, &ledgerpb.Receipt{Cell: receipt.Peer, Grant: receipt.Grant})
+	}
+	if operation.Purpose == core.PurposeHandoff && len(result.Receipts) == len(chain) {
+		c.reachPoint(ctx, fault.PointVerified, operation.Task)
+	}
+	return result, err
+}
+
+// reachPoint lets a fault test hold the move that task, the source's record, describes.
+func (c *cell) reachPoint(ctx context.Context, point fault.Point, task *ledgerpb.Task) {
+	if task.GetMove() != nil {
+		c.agent.Injector.ReachPoint(ctx, point, fault.Move{SourceCell: task.Cell, TargetCell: task.Move.Target})
+	}
+}
+
+func (c *cell) checkCopy(ctx context.Context, operation *core.Operation) error {
+	id := checkpoint.ObjectID(operation.ID)
+	if _, err := c.findSnapshot(id, operation.Content); err != nil {
+		return err
+	}
+	c.releaseOlderVersions(ctx, operation)
+	if operation.Scrub {
+		return c.store.Scrub(ctx, id)
+	}
+	return nil
+}
+
+// releaseOlderVersions deletes what the acknowledged version, which is stored,
+// supersedes. A failure costs only space, until the next version.
+func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operation) {
+	id, version := checkpoint.ObjectID(operation.ID), getVersion(operation.Content)
+	err := c.releaseVersions(id, &version, func() error { return c.store.ReleaseBefore(ctx, id, version) })
+	if operation.IsFinal && len(operation.Content.StateTree) == 0 {
+		err = errors.Join(err, c.store.ReleaseState(ctx, id))
+	}
+	if err != nil && ctx.Err() == nil {
+		c.agent.Logger.Warn("release old versions", "cell", c.name, "id", id, "error", err)
+	}
+}
+
+// releaseVersions announces that release deletes the versions before oldest, or
+// all if oldest is nil, and calls it.
+func (c *cell) releaseVersions(id checkpoint.ObjectID, oldest *checkpoint.Version, release func() error) error {
+	snapshots, err := c.store.ListSnapshots(id)
+	for _, snapshot := range snapshots {
+		if oldest == nil || snapshot.Version.Compare(*oldest) < 0 {
+			c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_RELEASED, snapshot)
+		}
+	}
+	return errors.Join(err, release())
+}
+
+// fetchCopy tries each holder in turn. Its error is checkpoint.ErrNotFound unless this cell is at fault.
+func (c *cell) fetchCopy(ctx context.Context, operation *core.Operation) error {
+	id := checkpoint.ObjectID(operation.ID)
+	failures := []error{fmt.Errorf("none of %d holders serves object %d: %w", len(operation.Cells), id, checkpoint.ErrNotFound)}
+	for _, holder := range operation.Cells {
+		snapshot, err := c.transport.Fetch(ctx, checkpoint.Peer{Name: holder}, id, getVersion(operation.Content), computePriority(operation.Purpose, 0))
+		if err == nil {
+			err = matchSnapshot(snapshot, operation.Content)
+		}
+		if err == nil {
+			c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+			c.releaseOlderVersions(ctx, operation)
+			return nil
+		}
+		if ctx.Err() != nil || errors.Is(err, checkpoint.ErrDiskFull) {
+			return err
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
+}
+
+// snapshotLabel is the metadata of a task's version. A holder has no record of the task.
+type snapshotLabel struct {
+	Tenant    string `json:"tenant"`
+	RequestID string `json:"request_id"`
+}
+
+// recordCopyEvent reports an event for a version that is labelled with its task.
+func (c *cell) recordCopyEvent(kind umbrav1.JobEventKind, snapshot checkpoint.Snapshot) {
+	var label snapshotLabel
+	if json.Unmarshal(snapshot.Metadata, &label) != nil {
+		return
+	}
+	c.RecordEvent(&umbrav1.JobEvent{
+		Kind: kind, Cell: c.name, Tenant: label.Tenant, RequestId: label.RequestID,
+		Epoch: snapshot.Version.Epoch, CheckpointVersion: snapshot.Version.Sequence, StateDigest: describeSnapshot(snapshot).StateTree,
+	})
+}

@@ -1,0 +1,312 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+const (
+	// silenceTimeout ends a session whose leader has missed several heartbeats.
+	silenceTimeout = 3 * agentpb.HeartbeatInterval
+	// connectTimeout bounds the wait for a server's first response.
+	connectTimeout = 2 * time.Second
+	// batchDelay follows a message that had content, so that a busy stream sends few large ones.
+	batchDelay = time.Millisecond
+	// maxBatchLength bounds the registrations, reports or events in one message.
+	maxBatchLength = 2048
+	// registrationRetryDelay follows a refused registration.
+	registrationRetryDelay = 5 * time.Second
+)
+
+var errServerSilent = errors.New("the server is silent")
+
+// session keeps a stream open to the leader of one shard, for all of the process's cells in that shard.
+type session struct {
+	agent *agent
+	shard uint32
+	cells []*cell
+	clock ledgerClock
+	// connection is the current one, or the last.
+	connection atomic.Pointer[grpc.ClientConn]
+	// isConnected holds once a leader has answered on the current stream.
+	isConnected bool
+	queued      signal
+
+	mutex   sync.Mutex
+	reports []*agentpb.NumberedReport
+	// unregistered lists the cells that the current stream has yet to register.
+	unregistered []*cell
+}
+
+// dialServer returns a connection that is established on first use.
+func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+address,
+		grpc.WithTransportCredentials(credentials.NewTLS(a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleServer)))),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return a.Injector.DialContext(ctx, "tcp", address)
+		}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes)))
+}
+
+// chooseServer returns the server with the given index in an endless rotation.
+func (a *agent) chooseServer(index int) string {
+	addresses := a.Credentials.Bundle().ServerAddresses
+	if len(addresses) == 0 {
+		return ""
+	}
+	return addresses[index%len(addresses)]
+}
+
+// startSessions asks which shards own the cells, and starts a session with each.
+func (a *agent) startSessions() {
+	var platforms []string
+	for _, c := range a.cells {
+		platforms = append(platforms, c.platform)
+	}
+	slices.Sort(platforms)
+	platforms = slices.Compact(platforms)
+	var shards []uint32
+	for failureCount, firstIndex := 0, rand.N(1<<16); shards == nil; failureCount++ {
+		var err error
+		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), platforms); err != nil {
+			a.logConnectionFailure(failureCount, "locate platforms", err)
+			if !sleep(a.ctx, computeRetryDelay(failureCount)) {
+				return
+			}
+		}
+	}
+	sessions := map[uint32]*session{}
+	for _, c := range a.cells {
+		index, _ := slices.BinarySearch(platforms, c.platform)
+		s := sessions[shards[index]]
+		if s == nil {
+			s = &session{agent: a, shard: shards[index], queued: newSignal()}
+			sessions[s.shard] = s
+		}
+		s.cells = append(s.cells, c)
+		c.update(func(int64) { c.session = s })
+	}
+	for _, s := range sessions {
+		a.goroutines.Go(s.run)
+	}
+}
+
+func (a *agent) locatePlatforms(address string, platforms []string) ([]uint32, error) {
+	connection, err := a.dialServer(address)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
+	defer cancel()
+	response, err := agentpb.NewAgentServiceClient(connection).LocatePlatforms(ctx, &agentpb.LocatePlatformsRequest{Platforms: platforms})
+	if err == nil && len(response.Shards) != len(platforms) {
+		return nil, fmt.Errorf("server %s returned %d shards for %d platforms", address, len(response.Shards), len(platforms))
+	}
+	return response.GetShards(), err
+}
+
+// logConnectionFailure logs the first failure of a series, and then about one a minute.
+func (a *agent) logConnectionFailure(failureCount int, message string, err error) {
+	if failureCount%100 == 0 && a.ctx.Err() == nil {
+		a.Logger.Warn(message, "error", err, "failure_count", failureCount+1)
+	}
+}
+
+// run follows redirects to the leader, and otherwise tries the servers in turn.
+func (s *session) run() {
+	a := s.agent
+	serverIndex, failureCount := rand.N(1<<16), 0
+	for address := a.chooseServer(serverIndex); ; {
+		redirect, err := s.runStream(address)
+		if s.isConnected {
+			s.isConnected, failureCount = false, 0
+			for _, c := range s.cells {
+				c.update(c.core.EndSession)
+			}
+		}
+		if a.ctx.Err() != nil {
+			return
+		} else if err != nil {
+			a.logConnectionFailure(failureCount, "session ended", fmt.Errorf("shard %d at %s: %w", s.shard, address, err))
+		}
+		// Only a redirect from a server of the rotation is followed at once, so a cycle of them cannot spin.
+		if redirect != "" && redirect != address && (failureCount == 0 || address == a.chooseServer(serverIndex)) {
+			address = redirect
+			failureCount = max(failureCount, 1)
+			continue
+		}
+		if !sleep(a.ctx, computeRetryDelay(failureCount)) {
+			return
+		}
+		failureCount++
+		if serverIndex++; a.chooseServer(serverIndex) == address {
+			serverIndex++
+		}
+		address = a.chooseServer(serverIndex)
+	}
+}
+
+// runStream serves one stream until it fails or is redirected.
+func (s *session) runStream(address string) (redirect string, err error) {
+	connection, err := s.agent.dialServer(address)
+	if err != nil {
+		return "", err
+	}
+	defer connection.Close()
+	s.connection.Store(connection)
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	ctx, cancel := context.WithCancelCause(s.agent.ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errServerSilent) })
+	defer watchdog.Stop()
+	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx)
+	if err != nil {
+		return "", errors.Join(context.Cause(ctx), err)
+	}
+	s.mutex.Lock()
+	s.reports, s.unregistered = nil, slices.Clone(s.cells)
+	s.mutex.Unlock()
+	sender.Go(func() { s.sendRequests(ctx, stream) })
+	for {
+		response, err := stream.Recv()
+		watchdog.Stop()
+		if err != nil {
+			return "", errors.Join(context.Cause(ctx), err)
+		}
+		if response.LedgerTime != 0 {
+			s.isConnected = true
+			s.applyResponse(ctx, response)
+		}
+		if response.Redirect != nil {
+			return response.Redirect.Address, nil
+		}
+		watchdog.Reset(silenceTimeout)
+	}
+}
+
+// sendRequests runs until the stream fails, which its receiver also observes.
+func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_OpenSessionClient) {
+	heartbeat := time.NewTimer(agentpb.HeartbeatInterval)
+	defer heartbeat.Stop()
+	for {
+		request := s.takeRequest()
+		if stream.Send(request) != nil {
+			return
+		}
+		heartbeat.Reset(agentpb.HeartbeatInterval)
+		if len(request.Reports) > 0 {
+			time.Sleep(batchDelay)
+		}
+		select {
+		case <-s.queued:
+		case <-heartbeat.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *session) takeRequest() *agentpb.SessionRequest {
+	request := &agentpb.SessionRequest{Shard: s.shard}
+	s.mutex.Lock()
+	request.Reports = takeBatch(&s.reports, s.queued)
+	cells := takeBatch(&s.unregistered, s.queued)
+	s.mutex.Unlock()
+	for _, c := range cells {
+		c.mutex.Lock()
+		request.Registrations = append(request.Registrations,
+			&ledgerpb.Registration{Cell: c.name, Platform: c.platform, Agent: s.agent.record, Retained: c.core.ListRetained()})
+		c.mutex.Unlock()
+	}
+	return request
+}
+
+// takeBatch removes up to maxBatchLength items from queue, and notifies remaining if any are left.
+func takeBatch[Item any](queue *[]Item, remaining signal) []Item {
+	batch := *queue
+	if *queue = nil; len(batch) > maxBatchLength {
+		batch, *queue = batch[:maxBatchLength], batch[maxBatchLength:]
+		remaining.notify()
+	}
+	return batch
+}
+
+func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
+	numbered := &agentpb.NumberedReport{Number: number, Report: report}
+	s.mutex.Lock()
+	s.reports = append(s.reports, numbered)
+	s.mutex.Unlock()
+	s.queued.notify()
+}
+
+func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse) {
+	a := s.agent
+	if s.clock.addSample(a.getTime(), response.LedgerTime) {
+		for _, c := range s.cells {
+			c.update(func(int64) {})
+		}
+	}
+	for _, update := range response.Updates {
+		if c := a.cellsByName[update.Cell]; c != nil {
+			c.update(func(int64) { c.core.ApplyUpdate(update) })
+		}
+	}
+	for _, result := range response.Results {
+		a.metrics.recordReportResult(result.Refusal)
+		if c := a.cellsByName[result.Cell]; c != nil {
+			c.applyResult(result.Number)
+		}
+	}
+	for _, refusal := range response.Refusals {
+		a.Logger.Error("registration refused", "cell", refusal.Cell, "error", refusal.Message)
+		if c := a.cellsByName[refusal.Cell]; c != nil {
+			a.goroutines.Go(func() { s.registerLater(ctx, c) })
+		}
+	}
+}
+
+// applyResult advances the cell only if it still awaits the result. The update
+// that precedes a result usually settles it.
+func (c *cell) applyResult(number uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if now := c.agent.getTime(); c.core.ApplyResult(now, number) && !c.isClosed {
+		c.advance(now)
+	}
+}
+
+// registerLater repeats a registration, unless the stream of ctx ends first.
+func (s *session) registerLater(ctx context.Context, c *cell) {
+	sleep(ctx, registrationRetryDelay)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ctx.Err() == nil {
+		s.unregistered = append(s.unregistered, c)
+		s.queued.notify()
+	}
+}
+
+// resolveCell returns a cell's transfer address.
+func (s *session) resolveCell(ctx context.Context, name string) (string, error) {
+	response, err := agentpb.NewAgentServiceClient(s.connection.Load()).ResolveCell(ctx, &agentpb.ResolveCellRequest{Cell: name, Shard: s.shard})
+	if err != nil {
+		return "", fmt.Errorf("resolve cell %s: %w", name, err)
+	}
+	return response.Address, nil
+}

@@ -1,0 +1,119 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/backplane"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// scheduleTimeout is how far this cell's schedule may lag behind a peer's.
+	scheduleTimeout = 3 * time.Second
+)
+
+// acceptedTransfer is what the authorization of one connection has granted.
+type acceptedTransfer struct {
+	route  peer.Route
+	access checkpoint.Access
+}
+
+type acceptedTransferKey struct{}
+
+func (a *agent) acceptTransfers() {
+	defer context.AfterFunc(a.ctx, func() { a.Listener.Close() })()
+	listener := a.Injector.WrapListener(a.Listener)
+	for failureCount := 0; a.ctx.Err() == nil; {
+		raw, err := listener.Accept()
+		if err != nil {
+			failureCount++
+			sleep(a.ctx, computeRetryDelay(failureCount))
+			continue
+		}
+		failureCount = 0
+		a.goroutines.Go(func() {
+			if err := a.serveTransfer(raw); err != nil {
+				a.Logger.Debug("incoming transfer failed", "error", err)
+			}
+		})
+	}
+}
+
+func (a *agent) serveTransfer(raw net.Conn) error {
+	handshakeCtx, cancel := context.WithTimeout(a.ctx, handshakeTimeout)
+	connection, route, err := peer.Accept(handshakeCtx, raw, a.Credentials)
+	cancel()
+	if err != nil {
+		return err
+	}
+	c := a.cellsByName[route.TargetCell]
+	if c == nil {
+		connection.Close()
+		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
+	}
+	accepted := &acceptedTransfer{route: route}
+	err = c.transport.Accept(context.WithValue(a.ctx, acceptedTransferKey{}, accepted), route.SourceCell, meteredConnection{connection, c})
+	c.update(func(int64) {
+		if accepted.access.Write {
+			c.core.EndPush(uint64(accepted.access.Object))
+		} else if errors.Is(err, checkpoint.ErrCorrupt) || errors.Is(err, checkpoint.ErrNotFound) {
+			c.core.SuspectObject(uint64(accepted.access.Object))
+		}
+	})
+	return err
+}
+
+// authorizeTransfer waits briefly for a schedule that allows the access.
+func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) (grant uint64, err error) {
+	accepted := ctx.Value(acceptedTransferKey{}).(*acceptedTransfer)
+	id, peerCell := uint64(access.Object), accepted.route.SourceCell
+	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout)
+	defer cancel()
+	err = c.waitUntil(ctx, func() bool {
+		if access.Write {
+			grant = c.core.BeginPush(id, peerCell)
+			return grant != 0
+		}
+		return c.core.MayRead(id, peerCell)
+	})
+	if err != nil {
+		return 0, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
+	}
+	accepted.access = access
+	return grant, nil
+}
+
+func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
+	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+	c.update(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
+}
+
+// dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.
+func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, error) {
+	proxyAddress := c.agent.sensor.getBackplaneAddress()
+	address := proxyAddress
+	if address == "" {
+		var err error
+		if address, err = c.session.resolveCell(ctx, target.Name); err != nil {
+			return nil, err
+		}
+	}
+	raw, err := c.agent.Injector.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if proxyAddress != "" {
+		if err := backplane.Handshake(ctx, raw, c.name, target.Name); err != nil {
+			raw.Close()
+			return nil, err
+		}
+	}
+	return peer.Handshake(ctx, meteredConnection{raw, c}, c.agent.Credentials, c.name, target.Name)
+}

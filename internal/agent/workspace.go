@@ -1,0 +1,241 @@
+package agent
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/synthetic"
+	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+var errInstanceStopped = errors.New("the instance has stopped")
+
+// workspace is the directories and the driver instance of one task on one cell.
+// It is that instance's driver.Host. The core runs a task's operations one at a
+// time, which orders their accesses.
+type workspace struct {
+	cell      *cell
+	taskID    uint64
+	directory string
+	job       driver.Job
+	restorers [2]*checkpoint.Restorer
+	// state and result remember which files have not changed since the last capture.
+	state, result *checkpoint.Source
+	// arrival is the record that announced a move to this cell, or nil.
+	arrival  *ledgerpb.Task
+	instance driver.Instance
+
+	// Guarded by the cell's mutex.
+	answeredTicket uint64
+	isRemoved      bool
+}
+
+// getWorkspace returns the task's workspace, which it creates if necessary.
+func (c *cell) getWorkspace(taskID uint64) *workspace {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if w := c.workspaces[taskID]; w != nil {
+		return w
+	}
+	directory := filepath.Join(c.getJobsDirectory(), strconv.FormatUint(taskID, 10))
+	w := &workspace{cell: c, taskID: taskID, directory: directory}
+	w.job = driver.Job{
+		StateDirectory: filepath.Join(directory, "state"), ResultDirectory: filepath.Join(directory, "result"),
+		InputDirectory: filepath.Join(directory, "inputs"), ScratchDirectory: filepath.Join(directory, "scratch"), Host: w,
+	}
+	w.state, w.result = checkpoint.NewSource(w.job.StateDirectory), checkpoint.NewSource(w.job.ResultDirectory)
+	w.restorers = [...]*checkpoint.Restorer{
+		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.StateTree, w.job.StateDirectory),
+		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.ResultTree, w.job.ResultDirectory),
+	}
+	c.workspaces[taskID] = w
+	return w
+}
+
+// getLogDirectory returns the log directory of the task with the given id, or "" if it has none here.
+func (c *cell) getLogDirectory(id checkpoint.ObjectID) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if w := c.workspaces[uint64(id)]; w != nil {
+		return filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName)
+	}
+	return ""
+}
+
+// removeWorkspaces stops every instance of a closed cell whose operations have ended.
+func (c *cell) removeWorkspaces() (err error) {
+	for _, w := range c.workspaces {
+		err = errors.Join(err, w.remove())
+	}
+	return err
+}
+
+// prepare does ahead of a move what would otherwise lengthen its pause.
+func (w *workspace) prepare(ctx context.Context, operation *core.Operation) error {
+	w.arrival = operation.Task
+	err := w.cell.agent.Injector.CheckWrite()
+	for _, restorer := range w.restorers {
+		if err == nil {
+			err = restorer.Prepare(ctx, getVersion(operation.Content))
+		}
+	}
+	return errors.Join(err, w.copyInputs(ctx, operation.Task))
+}
+
+// copyInputs stages the task's inputs. It outlasts a failover or an outage of the servers.
+func (w *workspace) copyInputs(ctx context.Context, task *ledgerpb.Task) error {
+	c := w.cell
+	if err := os.MkdirAll(w.job.InputDirectory, 0o700); err != nil {
+		return err
+	}
+	for failureCount := 0; ; failureCount++ {
+		err := stageInputs(ctx, c.session.connection.Load(), c.name, task, w.job.InputDirectory, c.receiveLimiter)
+		switch status.Code(err) {
+		case codes.OK, codes.Unknown: // Unknown is an error of this cell's disk.
+			return err
+		case codes.NotFound, codes.DataLoss:
+			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
+		}
+		c.agent.logConnectionFailure(failureCount, "stage inputs", err)
+		if !sleep(ctx, computeRetryDelay(failureCount)) {
+			return err
+		}
+	}
+}
+
+// startInstance restores the task's checkpoint, and returns what it restored.
+func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*ledgerpb.Content, error) {
+	c := w.cell
+	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
+	restored, err := w.restoreDirectories(ctx, task.Checkpoint.GetContent())
+	if err == nil {
+		err = w.copyInputs(ctx, task)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var jobDriver driver.Driver = synthetic.Driver{}
+	if task.Spec.Exec != nil {
+		if jobDriver = c.agent.ExecDriver; jobDriver == nil {
+			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrJobFailed, c.name, c.agent.ExecUnavailable)
+		}
+	}
+	w.job.Task = task
+	if w.instance, err = jobDriver.Start(ctx, w.job); err != nil {
+		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
+	}
+	c.reachPoint(ctx, fault.PointStarted, w.arrival)
+	return restored, nil
+}
+
+func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Content) (restored *ledgerpb.Content, err error) {
+	if err := w.cell.agent.Injector.CheckWrite(); err != nil {
+		return nil, err
+	}
+	if ledger.HasData(content) {
+		snapshot, err := w.cell.findSnapshot(checkpoint.ObjectID(w.taskID), content)
+		for _, restorer := range w.restorers {
+			if err == nil {
+				err = restorer.Restore(ctx, snapshot.Version)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		restored = describeSnapshot(snapshot)
+	} else if w.arrival != nil {
+		// The move failed and the task starts from nothing, so what was prepared is void.
+		err = checkpoint.RemoveTree(w.directory)
+	}
+	for _, directory := range []string{
+		w.job.StateDirectory, w.job.ScratchDirectory,
+		filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName), filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName),
+	} {
+		err = errors.Join(err, os.MkdirAll(directory, 0o700))
+	}
+	return restored, err
+}
+
+// capture stores a version of the directories. It returns the newly staged outputs even if it fails.
+func (w *workspace) capture(ctx context.Context, operation *core.Operation) (_ *ledgerpb.Content, outputs []*umbrav1.Output, err error) {
+	c, task := w.cell, operation.Task
+	request := checkpoint.CaptureRequest{
+		Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content),
+		State: w.state, Result: w.result,
+	}
+	if operation.Purpose == core.PurposeResult {
+		request.State = nil
+	}
+	if operation.Purpose == core.PurposePrecopy || operation.Purpose == core.PurposeHandoff {
+		c.reachPoint(ctx, fault.PointReserved, task)
+	}
+	if operation.Purpose != core.PurposePrecopy {
+		if request.Metadata, err = json.Marshal(snapshotLabel{Tenant: task.Tenant, RequestID: task.RequestId}); err != nil {
+			return nil, nil, err
+		}
+	}
+	// A program runs on through a pre-copy. A synthetic job writes only when it is paused.
+	if operation.Purpose != core.PurposePrecopy || task.Spec.Exec == nil {
+		defer w.instance.Resume()
+		if outputs, err = w.instance.Pause(ctx, operation.WorkDone); err != nil {
+			return nil, outputs, err
+		}
+	}
+	snapshot, err := c.store.Capture(ctx, request)
+	if err != nil {
+		return nil, outputs, err
+	}
+	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
+	return describeSnapshot(snapshot), outputs, nil
+}
+
+func (w *workspace) remove() error {
+	c := w.cell
+	c.update(func(int64) {
+		w.isRemoved = true
+		delete(c.workspaces, w.taskID)
+	})
+	if w.instance != nil {
+		w.instance.Stop()
+	}
+	return checkpoint.RemoveTree(w.directory)
+}
+
+// RequestCheckpoint implements driver.Host.
+func (w *workspace) RequestCheckpoint(ctx context.Context) error {
+	c := w.cell
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.agent.ctx, cancel)()
+	var ticket uint64
+	c.update(func(int64) { ticket = c.core.RequestCheckpoint(w.taskID, w.job.Task.Epoch) })
+	isAnswered := false
+	err := c.waitUntil(ctx, func() bool {
+		isAnswered = ticket != 0 && w.answeredTicket >= ticket
+		return isAnswered || ticket == 0 || w.isRemoved
+	})
+	if err == nil && !isAnswered {
+		return errInstanceStopped
+	}
+	return err
+}
+
+// NotifyExit implements driver.Host.
+func (w *workspace) NotifyExit(exit driver.Exit) {
+	c := w.cell
+	c.update(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit.Code, exit.Failure) })
+}
