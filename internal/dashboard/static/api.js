@@ -1,0 +1,61 @@
+// Calls to the server that served the page. The token is kept for the lifetime of the tab.
+
+const TOKEN_KEY = "umbra-token";
+const CALL_TIMEOUT_MS = 15000;
+// A filtered list may return empty pages, so one refresh reads a bounded number of them.
+const MAX_PAGES_PER_LIST = 20;
+
+export class CallError extends Error {
+  constructor(httpStatus, message) {
+    super(message);
+    this.httpStatus = httpStatus;
+  }
+}
+
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+async function fetchJSON(path, options = {}) {
+  const response = await fetch(path, {
+    ...options,
+    headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
+    signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+  });
+  if (response.ok) return response.json();
+  const isJSON = response.headers.get("Content-Type")?.includes("json");
+  throw new CallError(response.status, isJSON ? (await response.json()).message : await response.text());
+}
+
+export function callMethod(method, request = {}) {
+  return fetchJSON(`/umbra.v1.${method}`, { method: "POST", body: JSON.stringify(request) });
+}
+
+export async function listTasks(filter, count, pageToken = "") {
+  const tasks = [];
+  for (let pageCount = 0; pageCount < MAX_PAGES_PER_LIST && tasks.length < count; pageCount++) {
+    const page = await callMethod("TaskService/ListTasks", { filter, pageSize: count - tasks.length, pageToken });
+    tasks.push(...(page.tasks ?? []));
+    pageToken = page.nextPageToken ?? "";
+    if (!pageToken) break;
+  }
+  return { tasks, nextPageToken: pageToken };
+}
+
+// The values of CellState, by number.
+const CELL_STATES = ["UNSPECIFIED", "READY", "DRAINING", "DEGRADED", "UNREACHABLE", "LOST"];
+
+export async function getFleet() {
+  const { time, columns, rows } = await fetchJSON("fleet.json");
+  const cells = [];
+  const platforms = [];
+  for (const row of rows) {
+    const cell = {};
+    columns.forEach((column, index) => (cell[column] = row[index]));
+    cell.state = CELL_STATES[cell.state];
+    if (platforms.at(-1)?.name !== cell.platform) platforms.push({ name: cell.platform, inEclipse: cell.inEclipse, cells: [] });
+    platforms.at(-1).cells.push(cell);
+    cells.push(cell);
+  }
+  return { time, cells, platforms };
+}
