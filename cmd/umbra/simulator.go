@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator"
@@ -84,5 +85,6 @@ func runSimulator(command *cobra.Command, options simulatorFlags) error {
 	config.BackplaneAddress = cmp.Or(config.BackplaneAddress, backplaneListener.Addr().String())
 	config.Telemetry, config.Logger = cluster.Telemetry, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	config.Logger.Info("serving", "address", apiListener.Addr().String(), "backplane_address", config.BackplaneAddress, "cell_count", config.Fleet.CountCells())
+	go enroll.RunRenewal(command.Context(), node, new(net.Dialer).DialContext)
 	return simulator.Serve(command.Context(), config, node, apiListener, backplaneListener)
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/dashboard"
 )
 
 // registerPages serves what is not an RPC.
@@ -25,6 +26,9 @@ func (s *Server) registerPages() {
 		}
 		fmt.Fprintln(writer, "ok")
 	}))
+	s.gateway.Handle("GET /{$}", http.RedirectHandler(dashboard.Prefix, http.StatusFound))
+	s.gateway.Handle("GET "+dashboard.Prefix, dashboard.NewPageHandler())
+	s.gateway.Handle("GET "+dashboard.FleetPath, s.requireRoles(roleOperator, dashboard.NewFleetHandler((&fleetService{Server: s}).ListCells)))
 	s.gateway.Handle("GET /metrics", s.requireRoles(rolePublisher|roleOperator, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	s.gateway.Handle("GET /debug/pprof/", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Index)))
 	s.gateway.Handle("GET /debug/pprof/profile", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Profile)))
