@@ -119,6 +119,7 @@ type Command struct {
 	//	*Command_Report
 	//	*Command_Artifact
 	//	*Command_RetireCell
+	//	*Command_FinishRestore
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -294,6 +295,15 @@ func (x *Command) GetRetireCell() string {
 	return ""
 }
 
+func (x *Command) GetFinishRestore() *FinishRestoreCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_FinishRestore); ok {
+			return x.FinishRestore
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -356,6 +366,10 @@ type Command_RetireCell struct {
 	RetireCell string `protobuf:"bytes,15,opt,name=retire_cell,json=retireCell,proto3,oneof"`
 }
 
+type Command_FinishRestore struct {
+	FinishRestore *FinishRestoreCommand `protobuf:"bytes,16,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Kind() {}
 
 func (*Command_Plan) isCommand_Kind() {}
@@ -383,6 +397,8 @@ func (*Command_Report) isCommand_Kind() {}
 func (*Command_Artifact) isCommand_Kind() {}
 
 func (*Command_RetireCell) isCommand_Kind() {}
+
+func (*Command_FinishRestore) isCommand_Kind() {}
 
 // TaskKey identifies a task to its tenant.
 type TaskKey struct {
@@ -733,6 +749,52 @@ func (x *DrainCommand) GetDraining() bool {
 	return false
 }
 
+// FinishRestoreCommand ends the reconciliation that follows a restore.
+type FinishRestoreCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Finish although some cells have sent no inventory.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishRestoreCommand) Reset() {
+	*x = FinishRestoreCommand{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRestoreCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRestoreCommand) ProtoMessage() {}
+
+func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
+func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *FinishRestoreCommand) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 // SettingsCommand writes every setting, or none. The revision of each is the
 // one that it must replace: 0 if the key must not exist.
 type SettingsCommand struct {
@@ -744,7 +806,7 @@ type SettingsCommand struct {
 
 func (x *SettingsCommand) Reset() {
 	*x = SettingsCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +818,7 @@ func (x *SettingsCommand) String() string {
 func (*SettingsCommand) ProtoMessage() {}
 
 func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +831,7 @@ func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsCommand.ProtoReflect.Descriptor instead.
 func (*SettingsCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SettingsCommand) GetSettings() []*Setting {
@@ -797,7 +859,7 @@ type ArtifactCommand struct {
 
 func (x *ArtifactCommand) Reset() {
 	*x = ArtifactCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +871,7 @@ func (x *ArtifactCommand) String() string {
 func (*ArtifactCommand) ProtoMessage() {}
 
 func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +884,7 @@ func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactCommand.ProtoReflect.Descriptor instead.
 func (*ArtifactCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArtifactCommand) GetTenant() string {
@@ -923,7 +985,7 @@ type CreateArtifact struct {
 
 func (x *CreateArtifact) Reset() {
 	*x = CreateArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +997,7 @@ func (x *CreateArtifact) String() string {
 func (*CreateArtifact) ProtoMessage() {}
 
 func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1010,7 @@ func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateArtifact.ProtoReflect.Descriptor instead.
 func (*CreateArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateArtifact) GetSizeBytes() int64 {
@@ -975,7 +1037,7 @@ type CommitArtifact struct {
 
 func (x *CommitArtifact) Reset() {
 	*x = CommitArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1049,7 @@ func (x *CommitArtifact) String() string {
 func (*CommitArtifact) ProtoMessage() {}
 
 func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1062,7 @@ func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArtifact.ProtoReflect.Descriptor instead.
 func (*CommitArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitArtifact) GetContent() *Content {
@@ -1031,7 +1093,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1105,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1118,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1091,7 +1153,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xb1\x06\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xfe\x06\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
@@ -1110,7 +1172,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x06report\x18\r \x01(\v2\x14.umbra.ledger.ReportH\x00R\x06report\x12;\n" +
 	"\bartifact\x18\x0e \x01(\v2\x1d.umbra.ledger.ArtifactCommandH\x00R\bartifact\x12!\n" +
 	"\vretire_cell\x18\x0f \x01(\tH\x00R\n" +
-	"retireCellB\x06\n" +
+	"retireCell\x12K\n" +
+	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestoreB\x06\n" +
 	"\x04kind\"@\n" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -1139,7 +1202,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x03(\v2\x17.umbra.ledger.LimitStepR\bforecast\">\n" +
 	"\fDrainCommand\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\"D\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\",\n" +
+	"\x14FinishRestoreCommand\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"D\n" +
 	"\x0fSettingsCommand\x121\n" +
 	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\xee\x01\n" +
 	"\x0fArtifactCommand\x12\x16\n" +
@@ -1186,37 +1251,38 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
-	(Refusal)(0),            // 0: umbra.ledger.Refusal
-	(*Command)(nil),         // 1: umbra.ledger.Command
-	(*TaskKey)(nil),         // 2: umbra.ledger.TaskKey
-	(*SubmitCommand)(nil),   // 3: umbra.ledger.SubmitCommand
-	(*ApproveCommand)(nil),  // 4: umbra.ledger.ApproveCommand
-	(*PublishCommand)(nil),  // 5: umbra.ledger.PublishCommand
-	(*Publication)(nil),     // 6: umbra.ledger.Publication
-	(*DrainCommand)(nil),    // 7: umbra.ledger.DrainCommand
-	(*SettingsCommand)(nil), // 8: umbra.ledger.SettingsCommand
-	(*ArtifactCommand)(nil), // 9: umbra.ledger.ArtifactCommand
-	(*CreateArtifact)(nil),  // 10: umbra.ledger.CreateArtifact
-	(*CommitArtifact)(nil),  // 11: umbra.ledger.CommitArtifact
-	(*Result)(nil),          // 12: umbra.ledger.Result
-	(*AuditRecord)(nil),     // 13: umbra.ledger.AuditRecord
-	(*Policy)(nil),          // 14: umbra.ledger.Policy
-	(*Quota)(nil),           // 15: umbra.ledger.Quota
-	(*Registration)(nil),    // 16: umbra.ledger.Registration
-	(*Report)(nil),          // 17: umbra.ledger.Report
-	(*Spec)(nil),            // 18: umbra.ledger.Spec
-	(*Telemetry)(nil),       // 19: umbra.ledger.Telemetry
-	(*LimitStep)(nil),       // 20: umbra.ledger.LimitStep
-	(*Setting)(nil),         // 21: umbra.ledger.Setting
-	(*Content)(nil),         // 22: umbra.ledger.Content
-	(*Receipt)(nil),         // 23: umbra.ledger.Receipt
-	(*Task)(nil),            // 24: umbra.ledger.Task
-	(*Object)(nil),          // 25: umbra.ledger.Object
+	(Refusal)(0),                 // 0: umbra.ledger.Refusal
+	(*Command)(nil),              // 1: umbra.ledger.Command
+	(*TaskKey)(nil),              // 2: umbra.ledger.TaskKey
+	(*SubmitCommand)(nil),        // 3: umbra.ledger.SubmitCommand
+	(*ApproveCommand)(nil),       // 4: umbra.ledger.ApproveCommand
+	(*PublishCommand)(nil),       // 5: umbra.ledger.PublishCommand
+	(*Publication)(nil),          // 6: umbra.ledger.Publication
+	(*DrainCommand)(nil),         // 7: umbra.ledger.DrainCommand
+	(*FinishRestoreCommand)(nil), // 8: umbra.ledger.FinishRestoreCommand
+	(*SettingsCommand)(nil),      // 9: umbra.ledger.SettingsCommand
+	(*ArtifactCommand)(nil),      // 10: umbra.ledger.ArtifactCommand
+	(*CreateArtifact)(nil),       // 11: umbra.ledger.CreateArtifact
+	(*CommitArtifact)(nil),       // 12: umbra.ledger.CommitArtifact
+	(*Result)(nil),               // 13: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 14: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 15: umbra.ledger.Policy
+	(*Quota)(nil),                // 16: umbra.ledger.Quota
+	(*Registration)(nil),         // 17: umbra.ledger.Registration
+	(*Report)(nil),               // 18: umbra.ledger.Report
+	(*Spec)(nil),                 // 19: umbra.ledger.Spec
+	(*Telemetry)(nil),            // 20: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 21: umbra.ledger.LimitStep
+	(*Setting)(nil),              // 22: umbra.ledger.Setting
+	(*Content)(nil),              // 23: umbra.ledger.Content
+	(*Receipt)(nil),              // 24: umbra.ledger.Receipt
+	(*Task)(nil),                 // 25: umbra.ledger.Task
+	(*Object)(nil),               // 26: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	13, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	14, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	3,  // 1: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
 	3,  // 2: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
 	2,  // 3: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
@@ -1224,30 +1290,31 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	4,  // 5: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
 	5,  // 6: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
 	7,  // 7: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	14, // 8: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	15, // 9: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	8,  // 10: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	16, // 11: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	17, // 12: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	9,  // 13: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	18, // 14: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	2,  // 15: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	6,  // 16: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	19, // 17: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	20, // 18: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	21, // 19: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	10, // 20: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	11, // 21: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	22, // 22: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	23, // 23: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 24: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	24, // 25: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	25, // 26: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 8: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	16, // 9: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	9,  // 10: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	17, // 11: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	18, // 12: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	10, // 13: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	8,  // 14: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	19, // 15: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	2,  // 16: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	6,  // 17: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	20, // 18: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	21, // 19: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	22, // 20: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	11, // 21: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	12, // 22: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	23, // 23: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	24, // 24: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 25: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	25, // 26: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	26, // 27: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1272,9 +1339,10 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_Report)(nil),
 		(*Command_Artifact)(nil),
 		(*Command_RetireCell)(nil),
+		(*Command_FinishRestore)(nil),
 	}
 	file_ledger_ledgerpb_command_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ledger_ledgerpb_command_proto_msgTypes[8].OneofWrappers = []any{
+	file_ledger_ledgerpb_command_proto_msgTypes[9].OneofWrappers = []any{
 		(*ArtifactCommand_Create)(nil),
 		(*ArtifactCommand_Commit)(nil),
 		(*ArtifactCommand_PinUntil)(nil),
@@ -1286,7 +1354,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

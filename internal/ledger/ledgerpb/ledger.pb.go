@@ -98,6 +98,59 @@ func (Status) EnumDescriptor() ([]byte, []int) {
 	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{0}
 }
 
+// Reconciliation is a cell's progress after the ledger was restored from a
+// backup. Its disk may then be ahead of the ledger, so until the value returns
+// to NONE the agent deletes no stored version.
+type Reconciliation int32
+
+const (
+	Reconciliation_RECONCILIATION_NONE Reconciliation = 0
+	// The agent must send InventoryReports.
+	Reconciliation_RECONCILIATION_INVENTORY_DUE      Reconciliation = 1
+	Reconciliation_RECONCILIATION_INVENTORY_RECEIVED Reconciliation = 2
+)
+
+// Enum value maps for Reconciliation.
+var (
+	Reconciliation_name = map[int32]string{
+		0: "RECONCILIATION_NONE",
+		1: "RECONCILIATION_INVENTORY_DUE",
+		2: "RECONCILIATION_INVENTORY_RECEIVED",
+	}
+	Reconciliation_value = map[string]int32{
+		"RECONCILIATION_NONE":               0,
+		"RECONCILIATION_INVENTORY_DUE":      1,
+		"RECONCILIATION_INVENTORY_RECEIVED": 2,
+	}
+)
+
+func (x Reconciliation) Enum() *Reconciliation {
+	p := new(Reconciliation)
+	*p = x
+	return p
+}
+
+func (x Reconciliation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Reconciliation) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
+}
+
+func (Reconciliation) Type() protoreflect.EnumType {
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
+}
+
+func (x Reconciliation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Reconciliation.Descriptor instead.
+func (Reconciliation) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+}
+
 // Liveness is the committed consequence of an agent's heartbeats.
 type Liveness int32
 
@@ -134,11 +187,11 @@ func (x Liveness) String() string {
 }
 
 func (Liveness) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Liveness) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[2]
 }
 
 func (x Liveness) Number() protoreflect.EnumNumber {
@@ -147,7 +200,7 @@ func (x Liveness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Liveness.Descriptor instead.
 func (Liveness) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 // Transaction atomically replaces the records that it lists, each at most once.
@@ -1592,9 +1645,10 @@ type Cell struct {
 	// True once telemetry.valid_until has passed and limits is the fallback.
 	TelemetryStale bool `protobuf:"varint,9,opt,name=telemetry_stale,json=telemetryStale,proto3" json:"telemetry_stale,omitempty"`
 	// Removes the record.
-	Deleted       bool `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted        bool           `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Reconciliation Reconciliation `protobuf:"varint,11,opt,name=reconciliation,proto3,enum=umbra.ledger.Reconciliation" json:"reconciliation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -1695,6 +1749,13 @@ func (x *Cell) GetDeleted() bool {
 		return x.Deleted
 	}
 	return false
+}
+
+func (x *Cell) GetReconciliation() Reconciliation {
+	if x != nil {
+		return x.Reconciliation
+	}
+	return Reconciliation_RECONCILIATION_NONE
 }
 
 // Agent is what a cell's agent registered.
@@ -2477,7 +2538,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\bR\bverified\x12\x1a\n" +
 	"\bfetching\x18\x05 \x01(\bR\bfetching\x12\x1a\n" +
-	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xfe\x02\n" +
+	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xc4\x03\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -2489,7 +2550,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06limits\x18\b \x03(\v2\x17.umbra.ledger.LimitStepR\x06limits\x12'\n" +
 	"\x0ftelemetry_stale\x18\t \x01(\bR\x0etelemetryStale\x12\x18\n" +
 	"\adeleted\x18\n" +
-	" \x01(\bR\adeleted\"\xc6\x01\n" +
+	" \x01(\bR\adeleted\x12D\n" +
+	"\x0ereconciliation\x18\v \x01(\x0e2\x1c.umbra.ledger.ReconciliationR\x0ereconciliation\"\xc6\x01\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -2557,7 +2619,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rSTATUS_FAILED\x10\x04\x12\x14\n" +
 	"\x10STATUS_CANCELLED\x10\x05\x12\x13\n" +
 	"\x0fSTATUS_REJECTED\x10\x06\x12\x14\n" +
-	"\x10STATUS_FORWARDED\x10\a*O\n" +
+	"\x10STATUS_FORWARDED\x10\a*r\n" +
+	"\x0eReconciliation\x12\x17\n" +
+	"\x13RECONCILIATION_NONE\x10\x00\x12 \n" +
+	"\x1cRECONCILIATION_INVENTORY_DUE\x10\x01\x12%\n" +
+	"!RECONCILIATION_INVENTORY_RECEIVED\x10\x02*O\n" +
 	"\bLiveness\x12\x11\n" +
 	"\rLIVENESS_LOST\x10\x00\x12\x18\n" +
 	"\x14LIVENESS_UNREACHABLE\x10\x01\x12\x16\n" +
@@ -2575,80 +2641,82 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Status)(0),            // 0: umbra.ledger.Status
-	(Liveness)(0),          // 1: umbra.ledger.Liveness
-	(*Transaction)(nil),    // 2: umbra.ledger.Transaction
-	(*Spec)(nil),           // 3: umbra.ledger.Spec
-	(*Input)(nil),          // 4: umbra.ledger.Input
-	(*Segment)(nil),        // 5: umbra.ledger.Segment
-	(*Task)(nil),           // 6: umbra.ledger.Task
-	(*Decision)(nil),       // 7: umbra.ledger.Decision
-	(*DecisionChange)(nil), // 8: umbra.ledger.DecisionChange
-	(*Content)(nil),        // 9: umbra.ledger.Content
-	(*Checkpoint)(nil),     // 10: umbra.ledger.Checkpoint
-	(*Move)(nil),           // 11: umbra.ledger.Move
-	(*Object)(nil),         // 12: umbra.ledger.Object
-	(*Replica)(nil),        // 13: umbra.ledger.Replica
-	(*Cell)(nil),           // 14: umbra.ledger.Cell
-	(*Agent)(nil),          // 15: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 16: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 17: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 18: umbra.ledger.Policy
-	(*Quota)(nil),          // 19: umbra.ledger.Quota
-	(*Setting)(nil),        // 20: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 21: umbra.ledger.AuditRecord
-	nil,                    // 22: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 23: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 24: umbra.v1.ExecJob
-	(v1.Outcome)(0),        // 25: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 26: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 27: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 28: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 29: umbra.v1.Output
+	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
+	(Liveness)(0),          // 2: umbra.ledger.Liveness
+	(*Transaction)(nil),    // 3: umbra.ledger.Transaction
+	(*Spec)(nil),           // 4: umbra.ledger.Spec
+	(*Input)(nil),          // 5: umbra.ledger.Input
+	(*Segment)(nil),        // 6: umbra.ledger.Segment
+	(*Task)(nil),           // 7: umbra.ledger.Task
+	(*Decision)(nil),       // 8: umbra.ledger.Decision
+	(*DecisionChange)(nil), // 9: umbra.ledger.DecisionChange
+	(*Content)(nil),        // 10: umbra.ledger.Content
+	(*Checkpoint)(nil),     // 11: umbra.ledger.Checkpoint
+	(*Move)(nil),           // 12: umbra.ledger.Move
+	(*Object)(nil),         // 13: umbra.ledger.Object
+	(*Replica)(nil),        // 14: umbra.ledger.Replica
+	(*Cell)(nil),           // 15: umbra.ledger.Cell
+	(*Agent)(nil),          // 16: umbra.ledger.Agent
+	(*Telemetry)(nil),      // 17: umbra.ledger.Telemetry
+	(*LimitStep)(nil),      // 18: umbra.ledger.LimitStep
+	(*Policy)(nil),         // 19: umbra.ledger.Policy
+	(*Quota)(nil),          // 20: umbra.ledger.Quota
+	(*Setting)(nil),        // 21: umbra.ledger.Setting
+	(*AuditRecord)(nil),    // 22: umbra.ledger.AuditRecord
+	nil,                    // 23: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),       // 24: umbra.v1.Priority
+	(*v1.ExecJob)(nil),     // 25: umbra.v1.ExecJob
+	(v1.Outcome)(0),        // 26: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 27: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 28: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 29: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 30: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	6,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	14, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	12, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	19, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	20, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	18, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	21, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	23, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	22, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	4,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	24, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	3,  // 11: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	7,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	15, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	13, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	20, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	21, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	19, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	22, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	24, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	23, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	5,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	25, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	4,  // 11: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	0,  // 12: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	7,  // 13: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	5,  // 14: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	10, // 15: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	11, // 16: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	25, // 17: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	26, // 18: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	27, // 19: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	8,  // 20: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	28, // 21: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	9,  // 22: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	29, // 23: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	5,  // 24: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	26, // 25: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	9,  // 26: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	13, // 27: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	15, // 28: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	1,  // 29: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	16, // 30: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	17, // 31: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	19, // 32: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	19, // 33: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	8,  // 13: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	6,  // 14: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	11, // 15: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	12, // 16: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	26, // 17: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	27, // 18: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	28, // 19: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	9,  // 20: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	29, // 21: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	10, // 22: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	30, // 23: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	6,  // 24: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	27, // 25: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	10, // 26: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	14, // 27: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	16, // 28: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 29: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	17, // 30: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	18, // 31: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 32: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	20, // 33: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	20, // 34: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -2662,7 +2730,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,

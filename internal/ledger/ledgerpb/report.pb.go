@@ -162,6 +162,7 @@ type Report struct {
 	//	*Report_MoveFailure
 	//	*Report_Copy
 	//	*Report_ReplicaFailure
+	//	*Report_Inventory
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,6 +266,15 @@ func (x *Report) GetReplicaFailure() *ReplicaFailureReport {
 	return nil
 }
 
+func (x *Report) GetInventory() *InventoryReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Inventory); ok {
+			return x.Inventory
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -293,6 +303,10 @@ type Report_ReplicaFailure struct {
 	ReplicaFailure *ReplicaFailureReport `protobuf:"bytes,7,opt,name=replica_failure,json=replicaFailure,proto3,oneof"`
 }
 
+type Report_Inventory struct {
+	Inventory *InventoryReport `protobuf:"bytes,8,opt,name=inventory,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -304,6 +318,8 @@ func (*Report_MoveFailure) isReport_Kind() {}
 func (*Report_Copy) isReport_Kind() {}
 
 func (*Report_ReplicaFailure) isReport_Kind() {}
+
+func (*Report_Inventory) isReport_Kind() {}
 
 // ProgressReport corrects the planner's estimate. An agent sends one when a
 // job's reservation no longer covers its remaining work: it was throttled
@@ -802,6 +818,131 @@ func (x *ReplicaFailureReport) GetFailedCell() string {
 	return ""
 }
 
+// InventoryReport lists up to 1,000 of the verified versions on the cell's disk.
+// The agent sends the next part after the previous one was answered.
+type InventoryReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Versions      []*StoredVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InventoryReport) Reset() {
+	*x = InventoryReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InventoryReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InventoryReport) ProtoMessage() {}
+
+func (x *InventoryReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
+func (*InventoryReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *InventoryReport) GetVersions() []*StoredVersion {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *InventoryReport) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+// StoredVersion is one version of an object, with the labels that were stored with it.
+type StoredVersion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	// content, work_done and output_count. content omits a tree that was released.
+	Checkpoint *Checkpoint `protobuf:"bytes,2,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Empty for an artifact.
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	RequestId     string `protobuf:"bytes,4,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredVersion) Reset() {
+	*x = StoredVersion{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredVersion) ProtoMessage() {}
+
+func (x *StoredVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
+func (*StoredVersion) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *StoredVersion) GetObjectId() uint64 {
+	if x != nil {
+		return x.ObjectId
+	}
+	return 0
+}
+
+func (x *StoredVersion) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *StoredVersion) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *StoredVersion) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
 var File_ledger_ledgerpb_report_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_report_proto_rawDesc = "" +
@@ -814,7 +955,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x97\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x03\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -824,7 +965,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04exit\x18\x04 \x01(\v2\x18.umbra.ledger.ExitReportH\x00R\x04exit\x12D\n" +
 	"\fmove_failure\x18\x05 \x01(\v2\x1f.umbra.ledger.MoveFailureReportH\x00R\vmoveFailure\x12.\n" +
 	"\x04copy\x18\x06 \x01(\v2\x18.umbra.ledger.CopyReportH\x00R\x04copy\x12M\n" +
-	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailureB\x06\n" +
+	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
+	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventoryB\x06\n" +
 	"\x04kind\"u\n" +
 	"\x0eProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -866,7 +1008,18 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x14ReplicaFailureReport\x12\x1b\n" +
 	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x1f\n" +
 	"\vfailed_cell\x18\x02 \x01(\tR\n" +
-	"failedCellB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"failedCell\"c\n" +
+	"\x0fInventoryReport\x127\n" +
+	"\bversions\x18\x01 \x03(\v2\x1b.umbra.ledger.StoredVersionR\bversions\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\x9d\x01\n" +
+	"\rStoredVersion\x12\x1b\n" +
+	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x128\n" +
+	"\n" +
+	"checkpoint\x18\x02 \x01(\v2\x18.umbra.ledger.CheckpointR\n" +
+	"checkpoint\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x04 \x01(\tR\trequestIdB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_report_proto_rawDescOnce sync.Once
@@ -880,7 +1033,7 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
@@ -892,11 +1045,13 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*MoveFailureReport)(nil),    // 7: umbra.ledger.MoveFailureReport
 	(*CopyReport)(nil),           // 8: umbra.ledger.CopyReport
 	(*ReplicaFailureReport)(nil), // 9: umbra.ledger.ReplicaFailureReport
-	(*Agent)(nil),                // 10: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 11: umbra.ledger.Checkpoint
+	(*InventoryReport)(nil),      // 10: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 11: umbra.ledger.StoredVersion
+	(*Agent)(nil),                // 12: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 13: umbra.ledger.Checkpoint
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	10, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	12, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
 	3,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
 	5,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
@@ -904,19 +1059,22 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	7,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
 	8,  // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
 	9,  // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	1,  // 8: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 9: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	11, // 10: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	4,  // 11: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 12: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	11, // 13: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	4,  // 14: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 15: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	1,  // 9: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 10: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	13, // 11: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	4,  // 12: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 13: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	13, // 14: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	4,  // 15: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 16: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	11, // 17: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	13, // 18: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -932,6 +1090,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_MoveFailure)(nil),
 		(*Report_Copy)(nil),
 		(*Report_ReplicaFailure)(nil),
+		(*Report_Inventory)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -939,7 +1098,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
