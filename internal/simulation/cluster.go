@@ -23,16 +23,22 @@ type cluster struct {
 	limits      consensus.Limits
 	syncLatency time.Duration
 	// otherHosts are the workload's hosts, which partitions affect too.
-	otherHosts []string
+	otherHosts   []string
+	tickInterval time.Duration
+	// activeFaultCount counts the unrepaired faults that affect servers or their network.
+	// disturbedAt is the last time at which the ledger was, or may have been, unavailable.
+	activeFaultCount int
+	disturbedAt      time.Duration
 }
 
 func newCluster(w *world.World, counters Counters, voterCount int) *cluster {
 	c := &cluster{
-		World:       w,
-		counters:    counters,
-		network:     world.NewNetwork(w, world.DrawOne(w, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)),
-		voterCount:  voterCount,
-		syncLatency: world.DrawOne(w, 300*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
+		World:        w,
+		counters:     counters,
+		tickInterval: consensus.TickInterval,
+		network:      world.NewNetwork(w, world.DrawOne(w, 100*time.Microsecond, time.Millisecond, 10*time.Millisecond, 40*time.Millisecond)),
+		voterCount:   voterCount,
+		syncLatency:  world.DrawOne(w, 300*time.Microsecond, 3*time.Millisecond, 30*time.Millisecond),
 		limits: consensus.Limits{
 			SegmentBytes:     world.DrawOne[int64](w, 256, 1024, 8192),
 			CachedBytes:      world.DrawOne[int64](w, 1, 1<<20),

@@ -12,6 +12,9 @@ import (
 type fault struct {
 	name   string
 	inject func(duration time.Duration) (repair func())
+	// isOnCells marks a fault that leaves the ledger available. It may last longer,
+	// because the planner waits several seconds before it fences a cell.
+	isOnCells bool
 }
 
 // injector starts faults at random times. Each run enables a random subset of them,
@@ -22,7 +25,6 @@ type fault struct {
 // among any other faults, or all faults confined to a fixed minority of the servers.
 type injector struct {
 	*cluster
-	faults []fault
 	// minority, if not nil, holds the only servers that may fail.
 	minority  []*server
 	repairs   []*func()
@@ -32,40 +34,59 @@ type injector struct {
 func startInjector(c *cluster, workloadFaults []fault) *injector {
 	i := &injector{cluster: c}
 	faults := []fault{
-		{"crash", i.crashServer}, {"power loss", i.cutServerPower}, {"pause", i.pauseServer}, {"isolation", i.isolateServer},
-		{"empty disk", i.eraseDisk}, {"rolled-back disk", i.rollBackDisk}, {"corrupt disk", i.corruptDisk},
-		{"stalled disk", i.stallDisk}, {"full disk", i.fillDisk}, {"clock jump", i.jumpClock}, {"false reset", i.resetConnection},
+		{name: "crash", inject: i.crashServer}, {name: "power loss", inject: i.cutServerPower}, {name: "pause", inject: i.pauseServer}, {name: "isolation", inject: i.isolateServer},
+		{name: "empty disk", inject: i.eraseDisk}, {name: "rolled-back disk", inject: i.rollBackDisk}, {name: "corrupt disk", inject: i.corruptDisk},
+		{name: "stalled disk", inject: i.stallDisk}, {name: "full disk", inject: i.fillDisk}, {name: "clock jump", inject: i.jumpClock}, {name: "false reset", inject: i.resetConnection},
 	}
 	if c.voterCount == 5 && len(c.servers) == 5 && c.DrawPercent(30) {
 		i.minority = []*server{c.servers[0], c.servers[1+c.Random.IntN(4)]}
 	} else {
-		faults = append(faults, fault{"cluster power loss", i.cutClusterPower}, fault{"partition", i.partitionHosts}, fault{"bad network", i.degradeNetwork})
+		faults = append(faults, fault{name: "cluster power loss", inject: i.cutClusterPower}, fault{name: "partition", inject: i.partitionHosts}, fault{name: "bad network", inject: i.degradeNetwork})
 	}
 	enabledPercent := world.DrawOne(c.World, 25, 50, 100)
-	i.faults = slices.DeleteFunc(append(faults, workloadFaults...), func(fault) bool { return !c.DrawPercent(enabledPercent) })
-	if len(i.faults) > 0 {
-		i.scheduleFault(world.DrawOne(c.World, 300*time.Millisecond, time.Second, 3*time.Second))
+	faults = slices.DeleteFunc(append(faults, workloadFaults...), func(fault) bool { return !c.DrawPercent(enabledPercent) })
+	cellFaults := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !f.isOnCells })
+	serverFaults := slices.DeleteFunc(faults, func(f fault) bool { return f.isOnCells })
+	intervals := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}
+	if len(cellFaults) > 0 {
+		i.scheduleFault(cellFaults, world.DrawOne(c.World, intervals...))
+		// Jobs get far only while the ledger is mostly available.
+		intervals = append(intervals[1:], 10*time.Second, time.Minute)
+	}
+	if len(serverFaults) > 0 {
+		i.scheduleFault(serverFaults, world.DrawOne(c.World, intervals...))
 	}
 	i.scheduleBackup()
 	return i
 }
 
-func (i *injector) scheduleFault(meanInterval time.Duration) {
+func (i *injector) scheduleFault(faults []fault, meanInterval time.Duration) {
 	// Faults come in bursts, so that one often strikes during the recovery from another.
 	interval := world.DrawOne(i.World, 4*(i.network.Latency+i.syncLatency), 3*meanInterval, 3*meanInterval)
 	i.Schedule(i.DrawDuration(0, interval), func() {
 		if !i.isStopped {
-			i.injectFault(world.DrawOne(i.World, i.faults...))
-			i.scheduleFault(meanInterval)
+			i.injectFault(world.DrawOne(i.World, faults...))
+			i.scheduleFault(faults, meanInterval)
 		}
 	})
 }
 
 func (i *injector) injectFault(f fault) {
 	duration := i.DrawDuration(0, world.DrawOne(i.World, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second, 6*time.Second))
+	if f.isOnCells && i.DrawPercent(30) {
+		duration = i.DrawDuration(3*time.Second, 14*time.Second)
+	}
 	repair := f.inject(duration)
 	if repair == nil {
 		return
+	}
+	if repairServers := repair; !f.isOnCells {
+		i.activeFaultCount++
+		repair = func() {
+			repairServers()
+			i.activeFaultCount--
+			i.disturbedAt = i.Now()
+		}
 	}
 	i.counters["fault: "+f.name]++
 	i.Logf("FAULT %s for %v", f.name, duration)

@@ -99,9 +99,9 @@ func (m *logMachine) takeImage() image { return image{m.position, m.state} }
 func (*logMachine) crash(bool) {}
 
 func (w *logWorkload) startLoad() []fault {
-	faults := []fault{{"leadership transfer", w.transferLeadership}}
+	faults := []fault{{name: "leadership transfer", inject: w.transferLeadership}}
 	if len(w.servers) > w.voterCount {
-		faults = append(faults, fault{"membership change", w.changeMembership}, fault{"membership change", w.changeMembership})
+		faults = append(faults, fault{name: "membership change", inject: w.changeMembership}, fault{name: "membership change", inject: w.changeMembership})
 	}
 	return faults
 }

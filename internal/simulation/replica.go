@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
 	"time"
 
@@ -31,6 +32,8 @@ type group struct {
 	// entries holds every delivered entry; entries[i] has index i+firstIndex.
 	entries []consensus.Event
 	leaders map[uint64]string
+	// onEntry, if set, receives the data of each entry when it is first delivered.
+	onEntry func(data []byte)
 }
 
 const firstIndex = 2
@@ -95,13 +98,18 @@ func (c *cluster) newLogger(prefix string) *slog.Logger {
 	if !c.IsTracing() {
 		return slog.New(slog.DiscardHandler)
 	}
+	return newTimelessLogger(traceWriter{c, prefix}, slog.LevelInfo)
+}
+
+// newTimelessLogger returns a logger that omits the real time, which would not replay.
+func newTimelessLogger(destination io.Writer, level slog.Level) *slog.Logger {
 	dropRealTime := func(_ []string, attribute slog.Attr) slog.Attr {
 		if attribute.Key == slog.TimeKey {
 			return slog.Attr{}
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(traceWriter{c, prefix}, &slog.HandlerOptions{ReplaceAttr: dropRealTime}))
+	return slog.New(slog.NewTextHandler(destination, &slog.HandlerOptions{Level: level, ReplaceAttr: dropRealTime}))
 }
 
 // dispatchOutput plays the part of consensus.Group.
@@ -199,6 +207,9 @@ func (r *replica) checkEntry(event consensus.Event) {
 		g.entries = append(g.entries, event)
 		c.counters["entries committed"]++
 		c.Mix(xxhash.Sum64(event.Data))
+		if g.onEntry != nil && len(event.Data) > 0 {
+			g.onEntry(event.Data)
+		}
 	}
 	if first := g.entries[event.Index-firstIndex]; first.Term != event.Term || !bytes.Equal(first.Data, event.Data) {
 		c.Failf("agreement: %s delivered %+v, but that index was committed in term %d", r.name, event.Position, first.Term)

@@ -65,7 +65,7 @@ func (s *server) start() {
 	for _, replica := range s.replicas {
 		replica.machine = c.workload.openMachine(replica)
 	}
-	s.process.Repeat(consensus.TickInterval, func() {
+	s.process.Repeat(c.tickInterval, func() {
 		for _, replica := range s.replicas {
 			replica.Tick()
 		}

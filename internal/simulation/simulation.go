@@ -24,6 +24,8 @@ const (
 	// WorkloadLog proposes opaque entries and changes the membership. It is cheap,
 	// and tests consensus alone.
 	WorkloadLog Workload = "log"
+	// WorkloadFleet runs the ledger, the planner, the shard core and the agents' core.
+	WorkloadFleet Workload = "fleet"
 )
 
 // Counters counts what happened in a run, by name. They show that the faults bite
@@ -67,6 +69,8 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	switch kind {
 	case WorkloadLog:
 		cluster.workload, faultDuration, recoveryTimeout = newLogWorkload(cluster), 12*time.Second, 30*time.Second
+	case WorkloadFleet:
+		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster), fleetFaultDuration, 90*time.Second
 	default:
 		panic(fmt.Sprintf("unknown workload %q", kind))
 	}

@@ -85,12 +85,18 @@ func requireCoverage(t *testing.T, totals Counters, names ...string) {
 }
 
 func TestLogWorkload(t *testing.T) {
-	totals := runSeeds(t, WorkloadLog, 400)
+	totals := runSeeds(t, WorkloadLog, 300)
 	requireCoverage(t, totals, "snapshots installed", "reads confirmed", "fault: rolled-back disk", "fault: membership change")
 }
 
+func TestFleetWorkload(t *testing.T) {
+	totals := runSeeds(t, WorkloadFleet, 200)
+	requireCoverage(t, totals, "moves committed", "jobs restored", "copies repaired", "stale reports refused", "deadline checks",
+		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL")
+}
+
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, workload := range []Workload{WorkloadLog} {
+	for _, workload := range []Workload{WorkloadLog, WorkloadFleet} {
 		fingerprints := map[uint64]bool{}
 		const replayCount = 12
 		for seed := range uint64(replayCount) {

@@ -62,7 +62,8 @@ func (n *Network) SendPacket(from, to string, deliver func()) {
 }
 
 // Stream is one direction of a connection. It delivers a prefix of what was sent,
-// in order, as TCP does: loss only delays it, and a partition silences it for good.
+// in order, as TCP does: loss only delays it, and a partition in either direction
+// silences it for good.
 type Stream struct {
 	network        *Network
 	from, to       string
@@ -77,7 +78,7 @@ func (n *Network) OpenStream(from, to string) *Stream { return &Stream{network: 
 func (s *Stream) Send(deliver func()) {
 	const retransmissionTimeout = 200 * time.Millisecond
 	network, world := s.network, s.network.world
-	if s.isBroken = s.isBroken || network.IsBlocked(s.from, s.to); s.isBroken {
+	if s.isBroken = s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from); s.isBroken {
 		return
 	}
 	delay := network.drawDelay()

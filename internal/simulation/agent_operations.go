@@ -1,0 +1,211 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// job is a driver instance. Its outputs are random, and each names the digest of the
+// one before it, so that two instances of a task never produce the same history.
+type job struct {
+	lastDigest string
+	isRunning  bool
+	// hasRun is set if the job has had power since its last capture.
+	hasRun bool
+}
+
+// cellDisk is what a cell keeps across a restart.
+type cellDisk struct {
+	id      uint64
+	objects map[uint64][]*storedVersion
+	exits   map[uint64]*ledgerpb.ExitReport
+	isFull  bool
+}
+
+// storedVersion is one cell's copy of a version.
+type storedVersion struct {
+	content    *ledgerpb.Content
+	lastDigest string
+	isCorrupt  bool
+}
+
+// findIntactVersion returns the copy of content if it can be read, or nil.
+func (d *cellDisk) findIntactVersion(id uint64, content *ledgerpb.Content) *storedVersion {
+	for _, version := range d.objects[id] {
+		if ledger.CompareVersions(version.content, content) == 0 && !version.isCorrupt {
+			return version
+		}
+	}
+	return nil
+}
+
+func (c *cell) storeVersion(id uint64, version storedVersion) {
+	c.disk.objects[id] = append(c.disk.objects[id], &version)
+	c.shard.recordCopy(id, version.content, c.name)
+}
+
+// deleteVersions deletes the versions of an object for which isObsolete holds.
+func (c *cell) deleteVersions(id uint64, isObsolete func(*ledgerpb.Content) bool) {
+	c.disk.objects[id] = slices.DeleteFunc(c.disk.objects[id], func(version *storedVersion) bool {
+		if !isObsolete(version.content) {
+			return false
+		}
+		if !version.isCorrupt {
+			c.shard.recordDeletion(id, version.content, c.name)
+		}
+		return true
+	})
+	if len(c.disk.objects[id]) == 0 {
+		delete(c.disk.objects, id)
+	}
+}
+
+// CancelOperation implements core.Effects.
+func (a *agent) CancelOperation(operation *core.Operation) { a.cancelled[operation] = true }
+
+// StartOperation implements core.Effects.
+func (a *agent) StartOperation(operation *core.Operation) {
+	a.Schedule(a.fleet.DrawDuration(0, a.fleet.operationLatency), func() {
+		switch {
+		case a.cancelled[operation] && a.fleet.DrawPercent(50):
+			a.completeOperation(operation, core.Result{Status: core.StatusFailed})
+		case operation.Kind == core.OperationReplicate:
+			a.replicate(operation)
+		default:
+			a.completeOperation(operation, a.executeOperation(operation))
+		}
+	})
+}
+
+func (a *agent) completeOperation(operation *core.Operation, result core.Result) {
+	a.fleet.Logf("%s: operation %d on %d, version %d/%d, cells %v: status %d, %d receipts", a.cell.name, operation.Kind, operation.ID,
+		operation.Content.GetEpoch(), operation.Content.GetSequence(), operation.Cells, result.Status, len(result.Receipts))
+	delete(a.cancelled, operation)
+	a.core.CompleteOperation(a.getTime(), operation, result)
+}
+
+func (a *agent) executeOperation(operation *core.Operation) core.Result {
+	id := operation.ID
+	switch operation.Kind {
+	case core.OperationStart:
+		return a.startJob(operation)
+	case core.OperationCapture:
+		return a.captureJob(operation)
+	case core.OperationStop:
+		delete(a.jobs, id)
+	case core.OperationCheck:
+		isStored := slices.ContainsFunc(a.cell.disk.objects[id], func(version *storedVersion) bool {
+			return ledger.CompareVersions(version.content, operation.Content) == 0 && (!version.isCorrupt || !operation.Scrub)
+		})
+		if !isStored {
+			return core.Result{Status: core.StatusLost}
+		}
+		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Content) < 0 })
+	case core.OperationFetch:
+		return a.fetch(operation)
+	case core.OperationDelete:
+		a.cell.deleteVersions(id, func(*ledgerpb.Content) bool { return true })
+	}
+	return core.Result{}
+}
+
+func (a *agent) startJob(operation *core.Operation) core.Result {
+	started, content := &job{}, operation.Task.Checkpoint.GetContent()
+	if ledger.HasData(content) {
+		version := a.cell.disk.findIntactVersion(operation.ID, content)
+		if version == nil {
+			return core.Result{Status: core.StatusLost}
+		}
+		started.lastDigest = version.lastDigest
+		a.fleet.counters["jobs restored"]++
+	}
+	a.jobs[operation.ID] = started
+	return core.Result{Content: content}
+}
+
+func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
+	job := a.jobs[operation.ID]
+	if job.hasRun || job.isRunning {
+		output := &umbrav1.Output{Name: job.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
+		job.lastDigest, job.hasRun, result.Outputs = output.Digest, false, []*umbrav1.Output{output}
+	}
+	if a.cell.disk.isFull {
+		result.Status = core.StatusFailed
+		return result
+	}
+	tree := []byte("tree:" + job.lastDigest)
+	result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: tree, ResultBytes: 100}
+	if operation.Purpose != core.PurposeResult {
+		result.Content.StateTree, result.Content.StateBytes = tree, operation.Task.Spec.StateBytes
+	}
+	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, lastDigest: job.lastDigest})
+	return result
+}
+
+// findReachableAgent returns the named cell's agent if it can exchange data with this one.
+func (a *agent) findReachableAgent(name string) *agent {
+	peer, network := a.fleet.findCell(name).agent, a.fleet.network
+	if !a.IsAlive() || !peer.IsAlive() || peer.IsPaused() || network.IsBlocked(a.cell.name, name) || network.IsBlocked(name, a.cell.name) {
+		return nil
+	}
+	return peer
+}
+
+func (a *agent) fetch(operation *core.Operation) core.Result {
+	for _, name := range operation.Cells {
+		peer := a.findReachableAgent(name)
+		if peer == nil || a.cell.disk.isFull || !peer.core.MayRead(operation.ID, a.cell.name) {
+			continue
+		}
+		if version := peer.cell.disk.findIntactVersion(operation.ID, operation.Content); version != nil {
+			a.cell.storeVersion(operation.ID, *version)
+			a.fleet.counters["copies repaired"]++
+			return core.Result{}
+		}
+		peer.Run(func() { peer.core.SuspectObject(operation.ID) })
+	}
+	return core.Result{Status: core.StatusFailed}
+}
+
+// replicate pushes a version to every cell of the chain. Each receipt may arrive in
+// time or not, independently of whether the copy was stored.
+func (a *agent) replicate(operation *core.Operation) {
+	version := a.cell.disk.findIntactVersion(operation.ID, operation.Content)
+	if version == nil {
+		a.completeOperation(operation, core.Result{Status: core.StatusLost})
+		return
+	}
+	result := &core.Result{BytesSent: operation.Content.StateBytes}
+	var chainDuration time.Duration
+	for _, name := range operation.Cells {
+		duration := a.fleet.DrawDuration(0, a.fleet.operationLatency)
+		chainDuration = max(chainDuration, duration)
+		if peer := a.findReachableAgent(name); peer != nil {
+			peer.Run(func() { peer.receivePush(a, operation.ID, *version, duration, result) })
+		}
+	}
+	a.Schedule(chainDuration+a.fleet.network.Latency, func() { a.completeOperation(operation, *result) })
+}
+
+func (a *agent) receivePush(source *agent, id uint64, version storedVersion, duration time.Duration, result *core.Result) {
+	if !a.core.BeginPush(id, source.cell.name) {
+		return
+	}
+	a.Schedule(duration, func() {
+		defer a.core.EndPush(id)
+		if a.cell.disk.isFull || source.findReachableAgent(a.cell.name) == nil {
+			return
+		}
+		a.cell.storeVersion(id, version)
+		a.core.RecordReceived(id, version.content)
+		if grant := a.core.GetGrant(id); grant != 0 {
+			result.Receipts = append(slices.Clip(result.Receipts), &ledgerpb.Receipt{Cell: a.cell.name, Grant: grant})
+		}
+	})
+}

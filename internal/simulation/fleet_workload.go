@@ -1,0 +1,127 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/simulation/world"
+)
+
+const (
+	fleetFaultDuration = 20 * time.Second
+	// decisionTimeout is how long after the return of a quorum overdue work must be decided.
+	decisionTimeout = 5 * time.Second
+)
+
+// fleetWorkload is the whole of Umbra: shards on the servers, an agent on each cell,
+// telemetry, and tenants who submit, repeat, cancel and approve tasks.
+type fleetWorkload struct {
+	*cluster
+	shards []*ledgerChecker
+	cells  []*cell
+	// operationLatency bounds the time of an agent's disk operation or transfer.
+	operationLatency time.Duration
+
+	requestCount int
+	openCalls    []*openCall
+	leaderHints  []*server // by shard
+}
+
+func newFleetWorkload(c *cluster) *fleetWorkload {
+	w := &fleetWorkload{cluster: c, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
+	c.tickInterval, c.otherHosts = 25*time.Millisecond, []string{clientHost}
+	if c.DrawPercent(20) {
+		c.addGroup()
+	}
+	for _, group := range c.groups {
+		shard := newLedgerChecker(group)
+		group.onEntry = shard.applyEntry
+		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
+		platformCount, cellsPerPlatform := 2+c.Random.IntN(2), 2+c.Random.IntN(2)/len(c.groups)
+		for index := range platformCount * cellsPerPlatform {
+			platform := fmt.Sprint("p", 10*int(group.id)+index/cellsPerPlatform)
+			cell := &cell{fleet: w, shard: shard, name: fmt.Sprint(platform, "-c", index%cellsPerPlatform), platform: platform, limitPercent: 100}
+			cell.replaceDisk()
+			w.cells, c.otherHosts = append(w.cells, cell), append(c.otherHosts, cell.name)
+		}
+	}
+	return w
+}
+
+// findCell returns the named cell, or nil.
+func (w *fleetWorkload) findCell(name string) *cell {
+	if index := slices.IndexFunc(w.cells, func(c *cell) bool { return c.name == name }); index >= 0 {
+		return w.cells[index]
+	}
+	return nil
+}
+
+func (w *fleetWorkload) startLoad() []fault {
+	hardware := w.StartProcess(func() {})
+	for _, cell := range w.cells {
+		cell.start()
+		cell.publish()
+		hardware.Repeat(publicationInterval, func() { cell.publish() })
+	}
+	for _, shard := range w.shards {
+		policy := &ledgerpb.Policy{ApprovalThreshold: approvalThreshold, CellTimeout: world.DrawOne[int64](w.World, 0, 3_000), PlatformTimeout: world.DrawOne[int64](w.World, 0, 5_000)}
+		w.execute(clientHost, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}, func(*ledgerpb.Result) {})
+	}
+	for range world.DrawOne(w.World, 6, 15, 40) {
+		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), w.submitRequest)
+	}
+	hardware.Repeat(500*time.Millisecond, w.checkDeadlines)
+	return append(w.listCellFaults(), fault{name: "leadership transfer", inject: w.transferLeadership})
+}
+
+// stopLoad has nothing to do, since every call was scheduled with its task.
+func (*fleetWorkload) stopLoad() {}
+
+// checkDeadlines checks that no task waits past its deadline while the ledger is available.
+func (w *fleetWorkload) checkDeadlines() {
+	if w.activeFaultCount > 0 || w.findUnhealthyReplica() != "" {
+		w.disturbedAt = w.Now()
+	}
+	if w.Now()-w.disturbedAt < decisionTimeout {
+		return
+	}
+	for _, shard := range w.shards {
+		for _, task := range listByKey(shard.liveTasks) {
+			if task.Status != ledgerpb.Status_STATUS_PENDING {
+				continue
+			}
+			w.counters["deadline checks"]++
+			if overdue := w.getTrueTime().Sub(time.UnixMilli(task.Spec.Deadline)); overdue > 0 {
+				w.Failf("P4: %v is still waiting %v after its deadline", taskSummary{task}, overdue)
+			}
+		}
+	}
+}
+
+func (w *fleetWorkload) findUnfinishedWork() string {
+	for _, call := range w.openCalls {
+		// Telemetry never stops, so a recent publication may be open.
+		if call.command.GetPublish() == nil || w.Now()-call.startedAt > callTimeout {
+			return fmt.Sprintf("the call {%v} has no answer", call.command)
+		}
+	}
+	for _, shard := range w.shards {
+		if tasks := listByKey(shard.liveTasks); len(tasks) > 0 {
+			return fmt.Sprintf("%v is unfinished", taskSummary{tasks[0]})
+		}
+		if problem := w.findLaggingReplica(shard); problem != "" {
+			return problem
+		}
+	}
+	for _, cell := range w.cells {
+		if record := cell.shard.cells[cell.name]; record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED {
+			return fmt.Sprintf("%s has liveness %v", cell.name, record.GetLiveness())
+		}
+		if len(cell.agent.jobs) > 0 || cell.agent.draw.Power > 0 {
+			return fmt.Sprintf("%s has %d jobs and draws %+v after every task has finished", cell.name, len(cell.agent.jobs), cell.agent.draw)
+		}
+	}
+	return ""
+}

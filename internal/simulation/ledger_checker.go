@@ -1,0 +1,258 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// ledgerChecker follows the committed transactions of one shard, and checks the
+// promises on each. It shares no logic with the ledger, so that it does not share its
+// bugs, and it compares the records with what is really on the cells' disks.
+type ledgerChecker struct {
+	*group
+	sequence uint64
+	time     int64
+	// revisions holds every committed record of each task, oldest first.
+	revisions map[uint64][]*ledgerpb.Task
+	taskIDs   map[string]uint64 // by request ID
+	liveTasks map[uint64]*ledgerpb.Task
+	cells     map[string]*ledgerpb.Cell
+	objects   map[uint64]*ledgerpb.Object
+	// lastDigests holds each task's last committed output.
+	lastDigests map[uint64]string
+	// holders lists the cells that have stored a version and have not deleted it. A
+	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
+	holders map[versionKey][]string
+}
+
+type versionKey struct{ id, epoch, sequence uint64 }
+
+func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
+	return versionKey{id, content.GetEpoch(), content.GetSequence()}
+}
+
+func newLedgerChecker(g *group) *ledgerChecker {
+	return &ledgerChecker{
+		group: g, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
+		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
+	}
+}
+
+func isLive(task *ledgerpb.Task) bool {
+	return task.Status == ledgerpb.Status_STATUS_PENDING || task.Status == ledgerpb.Status_STATUS_STARTED
+}
+
+// findTask returns the latest committed record of a request, or nil.
+func (l *ledgerChecker) findTask(requestID string) *ledgerpb.Task {
+	if revisions := l.revisions[l.taskIDs[requestID]]; len(revisions) > 0 {
+		return revisions[len(revisions)-1]
+	}
+	return nil
+}
+
+// checkCommitted checks that records which have left a server are committed ones.
+func (l *ledgerChecker) checkCommitted(observer string, tasks ...*ledgerpb.Task) {
+	for _, task := range tasks {
+		revisions := l.revisions[task.Id]
+		if task.Revision == 0 || task.Revision > uint64(len(revisions)) || !isSameRevision(task, revisions[task.Revision-1]) {
+			l.cluster.Failf("P1, P5: %s shows a record that was never committed: %v", observer, task)
+		}
+	}
+}
+
+func isSameRevision(a, b *ledgerpb.Task) bool {
+	return a.RequestId == b.RequestId && a.Status == b.Status && a.Cell == b.Cell && a.Epoch == b.Epoch && proto.Equal(a.Decision, b.Decision)
+}
+
+func (l *ledgerChecker) applyEntry(data []byte) {
+	batch := &storepb.Batch{}
+	if err := proto.Unmarshal(data, batch); err != nil {
+		l.cluster.Failf("a committed entry is not a batch: %v", err)
+	}
+	for _, transaction := range batch.Transactions {
+		l.applyTransaction(transaction)
+	}
+}
+
+func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
+	c := l.cluster
+	if l.sequence++; transaction.Sequence != l.sequence || transaction.Time < l.time {
+		c.Failf("order: transaction %d at %d follows %d at %d", transaction.Sequence, transaction.Time, l.sequence-1, l.time)
+	}
+	l.time = transaction.Time
+	c.counters["transactions committed"]++
+	var changedCells []string
+	for _, cell := range transaction.Cells {
+		c.Logf("ledger %d #%d: cell %v", l.id, l.sequence, cell)
+		l.cells[cell.Name], changedCells = cell, append(changedCells, cell.Name)
+	}
+	for _, object := range transaction.Objects {
+		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
+		l.objects[object.Id] = object
+	}
+	for _, task := range transaction.Tasks {
+		c.Logf("ledger %d #%d: %v", l.id, l.sequence, taskSummary{task})
+		l.applyTask(task)
+		changedCells = append(changedCells, task.Cell, task.Move.GetTarget())
+	}
+	slices.Sort(changedCells)
+	for _, name := range slices.Compact(changedCells) {
+		l.checkBudget(l.cells[name])
+	}
+}
+
+// taskSummary prints a task without the fields that rarely matter in a trace.
+type taskSummary struct{ task *ledgerpb.Task }
+
+func (s taskSummary) String() string {
+	t := s.task
+	return fmt.Sprintf("task %d %s revision %d %v %v/%v cell %q epoch %d checkpoint %d/%d work %d deadline %d reservation %v move %v %s",
+		t.Id, t.RequestId, t.Revision, t.Status, t.Decision.GetOutcome(), t.Decision.GetReason(), t.Cell, t.Epoch,
+		t.Checkpoint.GetContent().GetEpoch(), t.Checkpoint.GetContent().GetSequence(), t.WorkDone, t.Spec.GetDeadline(), t.Reservation, t.Move, t.Failure)
+}
+
+func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
+	c, old := l.cluster, l.findTask(task.RequestId)
+	switch {
+	case old != nil && old.Id != task.Id:
+		c.Failf("P1: request %s has the tasks %d and %d", task.RequestId, old.Id, task.Id)
+	case old != nil && !isLive(old):
+		c.Failf("P1: task %d changed after it finished", task.Id)
+	case task.Revision != old.GetRevision()+1 || task.Epoch < old.GetEpoch():
+		c.Failf("P1: %v follows %v", taskSummary{task}, old)
+	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
+		l.checkDecision(old, task)
+		l.checkCheckpoint(old, task)
+	}
+	l.taskIDs[task.RequestId], l.revisions[task.Id], l.liveTasks[task.Id] = task.Id, append(l.revisions[task.Id], task), task
+	if !isLive(task) {
+		delete(l.liveTasks, task.Id)
+		c.counters["tasks: "+task.Status.String()]++
+	}
+}
+
+func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {
+	decision, previous := task.Decision, old.GetDecision()
+	isRepeated := decision.GetVersion() == previous.GetVersion() && decision.GetOutcome() == previous.GetOutcome() && decision.GetReason() == previous.GetReason()
+	if decision.GetOutcome() == 0 || decision.Reason == 0 || !isRepeated && decision.Version != previous.GetVersion()+1 {
+		l.cluster.Failf("P1: task %d has decision {%v} after {%v}", task.Id, decision, previous)
+	}
+	if !isRepeated {
+		l.cluster.counters["decisions: "+decision.GetOutcome().String()]++
+	}
+}
+
+func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
+	c, content := l.cluster, task.Checkpoint.GetContent()
+	wasStarted := old.GetStatus() == ledgerpb.Status_STATUS_STARTED
+	isNew := getVersionKey(0, content) != getVersionKey(0, old.GetCheckpoint().GetContent())
+	if wasStarted && task.Status == ledgerpb.Status_STATUS_STARTED && task.Cell != old.Cell {
+		if c.counters["moves committed"]++; !isNew || task.Epoch <= old.Epoch {
+			c.Failf("P3: task %d moved to %s without a final checkpoint and a new epoch", task.Id, task.Cell)
+		}
+		if len(content.GetStateTree()) > 0 && !slices.Contains(l.holders[getVersionKey(task.Id, content)], task.Cell) {
+			c.Failf("P3: task %d moved to %s, which has not stored its checkpoint", task.Id, task.Cell)
+		}
+	}
+	if !isNew {
+		return
+	}
+	c.counters["checkpoints acknowledged"]++
+	if !wasStarted || content.GetEpoch() != old.Epoch {
+		c.Failf("P3: task %d committed a checkpoint of epoch %d in epoch %d", task.Id, content.GetEpoch(), old.GetEpoch())
+	}
+	for _, output := range task.Checkpoint.GetNewOutputs() {
+		if output.Name != l.lastDigests[task.Id] {
+			c.Failf("P3: task %d committed an output that follows %q after output %q", task.Id, output.Name, l.lastDigests[task.Id])
+		}
+		l.lastDigests[task.Id] = output.Digest
+	}
+	if tree := content.GetResultTree(); len(tree) > 0 {
+		if string(tree) != "tree:"+l.lastDigests[task.Id] {
+			c.Failf("P3: task %d acknowledged %s, but its last committed output is %q", task.Id, tree, l.lastDigests[task.Id])
+		}
+		l.checkCopies(task.Id, content)
+	}
+}
+
+// checkCopies requires three real copies of a new checkpoint, or one on every healthy cell.
+func (l *ledgerChecker) checkCopies(id uint64, content *ledgerpb.Content) {
+	healthyCount := 0
+	for _, cell := range l.cells {
+		if cell.Liveness != ledgerpb.Liveness_LIVENESS_LOST && !cell.Draining && !cell.Telemetry.GetDegraded() {
+			healthyCount++
+		}
+	}
+	if holders := l.holders[getVersionKey(id, content)]; len(holders) < max(1, min(3, healthyCount)) {
+		l.cluster.Failf("P3: task %d acknowledged a checkpoint that only %v have stored, with %d healthy cells", id, holders, healthyCount)
+	}
+}
+
+func (l *ledgerChecker) recordCopy(id uint64, content *ledgerpb.Content, cell string) {
+	if key := getVersionKey(id, content); !slices.Contains(l.holders[key], cell) {
+		l.holders[key] = append(l.holders[key], cell)
+	}
+}
+
+// recordDeletion checks that a cell deletes no copy that the ledger counts on.
+func (l *ledgerChecker) recordDeletion(id uint64, content *ledgerpb.Content, cell string) {
+	key, object := getVersionKey(id, content), l.objects[id]
+	l.holders[key] = slices.DeleteFunc(l.holders[key], func(holder string) bool { return holder == cell })
+	if object == nil || object.Deleted || getVersionKey(id, object.Content) != key {
+		return
+	}
+	isCounted := slices.ContainsFunc(object.Replicas, func(replica *ledgerpb.Replica) bool { return replica.Cell == cell && replica.Verified })
+	if isCounted || len(l.holders[key]) == 0 {
+		l.cluster.Failf("P3: %s deleted a needed copy of the acknowledged version %+v; holders left: %v", cell, key, l.holders[key])
+	}
+}
+
+// checkBudget checks a cell's reservations, which change only at the listed times, against its limits.
+func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
+	if cell == nil {
+		return
+	}
+	var segments []*ledgerpb.Segment
+	for _, task := range l.liveTasks {
+		if task.Cell == cell.Name {
+			segments = append(segments, task.Reservation...)
+		}
+		if move := task.Move; move.GetTarget() == cell.Name {
+			segments = append(append(segments, move.Reservation...), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
+		}
+	}
+	times := []int64{l.time}
+	for _, segment := range segments {
+		times = append(times, max(l.time, segment.Start))
+	}
+	for _, step := range cell.Limits {
+		times = append(times, max(l.time, step.Start))
+	}
+	slices.Sort(times)
+	for _, time := range slices.Compact(times) {
+		l.checkBudgetAt(cell, segments, time)
+	}
+}
+
+func (l *ledgerChecker) checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) {
+	var limit *ledgerpb.LimitStep
+	for index, step := range cell.Limits {
+		if index == 0 || step.Start <= time {
+			limit = step
+		}
+	}
+	var power, heat int64
+	for _, segment := range segments {
+		if segment.Start <= time && time < segment.End {
+			power, heat = power+segment.Power, heat+segment.Heat
+		}
+	}
+	if power > max(0, limit.GetPower()-safetyShare) || heat > max(0, limit.GetHeat()-safetyShare) {
+		l.cluster.Failf("P2: %s has power=%d heat=%d reserved at %d, with the limit {%v} and a safety share of %d", cell.Name, power, heat, time, limit, safetyShare)
+	}
+}

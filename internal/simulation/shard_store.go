@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+// shardStore stands in for the Pebble store, whose goroutines would not replay. Its
+// whole state is the list of transactions. Like the real one, it is read with a lag
+// and flushed with a longer one. It implements shard.Store.
+type shardStore struct {
+	replica      *replica
+	position     consensus.Position
+	transactions []*ledgerpb.Transaction
+	// written is the prefix of transactions that reads see.
+	written      []*ledgerpb.Transaction
+	durableIndex uint64
+	// installCount voids the flushes that began before a snapshot was installed.
+	installCount int
+}
+
+func (s *shardStore) adoptImage(stored image) {
+	s.transactions, _ = stored.state.([]*ledgerpb.Transaction)
+	s.position, s.written, s.durableIndex = stored.position, s.transactions, stored.position.Index
+}
+
+func (s *shardStore) takeImage() image { return image{s.position, slices.Clip(s.transactions)} }
+
+func (s *shardStore) write() { s.written = s.transactions }
+
+func (s *shardStore) flush() {
+	server, flushed, installCount := s.replica.server, s.takeImage(), s.installCount
+	server.process.Schedule(server.drawSyncDelay(), func() {
+		if installCount == s.installCount && flushed.position.Index > s.durableIndex && !server.storage.disk.IsFull {
+			server.storage.images[s.replica.group.id], s.durableIndex = flushed, flushed.position.Index
+		}
+	})
+}
+
+func (s *shardStore) Append(commit store.Commit) {
+	s.position = commit.Position
+	for _, change := range commit.Changes {
+		s.transactions = append(s.transactions, change.Transaction)
+	}
+}
+
+func (s *shardStore) WrittenSequence() uint64 { return uint64(len(s.written)) }
+
+func (s *shardStore) DurableIndex() uint64 { return s.durableIndex }
+
+func (s *shardStore) InstallSnapshot(consensus.Position) error {
+	s.installCount++
+	s.replica.server.storage.images[s.replica.group.id] = s.replica.staged
+	s.adoptImage(s.replica.staged)
+	return nil
+}
+
+func (s *shardStore) FindFinishedTasks(keys []store.RequestKey) (*store.Lookup, error) {
+	lookup := &store.Lookup{Sequence: s.WrittenSequence(), Tasks: make([]*ledgerpb.Task, len(keys))}
+	for index, key := range keys {
+		for _, transaction := range s.written {
+			for _, task := range transaction.Tasks {
+				if task.RequestId == key.RequestID && task.Tenant == key.Tenant && !isLive(task) {
+					lookup.Tasks[index] = task
+				}
+			}
+		}
+	}
+	return lookup, nil
+}
+
+func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
+	header := &ledgerpb.Transaction{}
+	cells, tasks, objects := map[string]*ledgerpb.Cell{}, map[uint64]*ledgerpb.Task{}, map[uint64]*ledgerpb.Object{}
+	for _, transaction := range s.transactions {
+		header.Sequence, header.Time = transaction.Sequence, transaction.Time
+		if transaction.Policy != nil {
+			header.Policy = transaction.Policy
+		}
+		for _, cell := range transaction.Cells {
+			cells[cell.Name] = cell
+		}
+		for _, task := range transaction.Tasks {
+			tasks[task.Id] = task
+		}
+		for _, object := range transaction.Objects {
+			objects[object.Id] = object
+		}
+	}
+	header.Cells = listByKey(cells)
+	visit(header)
+	visit(&ledgerpb.Transaction{
+		Sequence: header.Sequence, Time: header.Time,
+		Tasks:   slices.DeleteFunc(listByKey(tasks), func(task *ledgerpb.Task) bool { return !isLive(task) }),
+		Objects: slices.DeleteFunc(listByKey(objects), (*ledgerpb.Object).GetDeleted),
+	})
+	return s.position, nil
+}
+
+// listByKey returns the values of records in the order of their keys.
+func listByKey[K cmp.Ordered, V any](records map[K]V) (values []V) {
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		values = append(values, records[key])
+	}
+	return values
+}

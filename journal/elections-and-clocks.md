@@ -1,0 +1,44 @@
+# Elections and clocks
+
+## Problem
+
+The gap after a leader's crash must be at most 70 ms, and after a silent partition at most 1 s, with no
+spurious election under load or at 80 ms round trips. One timeout cannot do that: a tuned etcd measured
+140 ms, and a timeout that short fires on any busy machine.
+
+## Decisions
+
+- **A crash is signalled by the connection reset**, and only silence uses a timeout (700 ms). A false reset is
+  harmless, because it only starts a pre-vote that the other replicas refuse.
+- **Candidates are ranked**, 20 ms plus two round trips apart. All followers see the reset at once, so random
+  delays would have to be long to avoid split votes.
+- **Raft's election timer never runs.** The node ticks Raft only while it leads, and calls `ForgetLeader` and
+  `Campaign` itself. That was needed for ranking. It also removes the only use of `crypto/rand` that affects
+  behaviour, so simulation seeds replay without a process-wide random source and can run in parallel.
+- **Timeouts count uptime**: a late tick is credited with at most 50 ms, so a starved or paused replica does
+  not blame its peers.
+- **Heartbeats and votes have their own connection**, so that megabytes of entries cannot delay them.
+
+Measured with three hosts in one process on loopback (`BenchmarkFailover`, 8 crashes): 6.0 ms median and
+6.9 ms at most from the crash to the next commit, which includes the extra round that verifies votes.
+
+A leadership transfer refuses proposals while it lasts, and Raft resumes accepting them if it times out. The
+state machine chains its transactions, so such a hole would void everything after it. A replica is therefore
+ready at most once a term, and a transfer that times out ends the term.
+
+## Clocks
+
+Checking the leader's clock periodically leaves a window in which a jump reaches the log, and ledger time
+never goes back. So the leader does not read its wall clock for ledger time at all. It adds its monotonic
+clock to the last offset that a majority agreed with (within 500 ms). Peers' samples are stored as offsets
+from the local monotonic clock too, so a local jump is judged at the next tick, without a round trip.
+
+Two cases shaped the rule:
+
+- One of three servers is down and another's clock jumps. Neither has a majority. The one whose wall clock
+  still agrees with its own vouched offset stays trusted.
+- After a full power loss, the only electable replica may be the one with the wrong clock, because it has the
+  longest log. Forbidding it to campaign would deadlock the shard. It campaigns last, never becomes ready, and
+  transfers leadership.
+
+A single server is its own majority, so it follows any jump of its clock.
