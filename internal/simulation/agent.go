@@ -78,6 +78,8 @@ type session struct {
 	send    func(*agentpb.SessionRequest)
 	close   func()
 	heardAt time.Duration
+	// clockOffset comes from the least delayed response.
+	clockOffset int64
 }
 
 // openSession connects to target, or to a random server if it is nil.
@@ -127,9 +129,8 @@ func (a *agent) handleResponse(response *agentpb.SessionResponse) {
 		return
 	}
 	a.session.heardAt = a.fleet.Now()
-	if !a.core.IsSynchronized() {
-		a.core.SetClockOffset(response.LedgerTime - a.getTime())
-	}
+	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
+	a.core.SetClockOffset(a.session.clockOffset)
 	for _, update := range response.Updates {
 		a.cell.shard.checkCommitted("the schedule of "+a.cell.name, update.Tasks...)
 		a.core.ApplyUpdate(update)

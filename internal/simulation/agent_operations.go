@@ -194,7 +194,8 @@ func (a *agent) replicate(operation *core.Operation) {
 }
 
 func (a *agent) receivePush(source *agent, id uint64, version storedVersion, duration time.Duration, result *core.Result) {
-	if !a.core.BeginPush(id, source.cell.name) {
+	grant := a.core.BeginPush(id, source.cell.name)
+	if grant == 0 {
 		return
 	}
 	a.Schedule(duration, func() {
@@ -204,8 +205,6 @@ func (a *agent) receivePush(source *agent, id uint64, version storedVersion, dur
 		}
 		a.cell.storeVersion(id, version)
 		a.core.RecordReceived(id, version.content)
-		if grant := a.core.GetGrant(id); grant != 0 {
-			result.Receipts = append(slices.Clip(result.Receipts), &ledgerpb.Receipt{Cell: a.cell.name, Grant: grant})
-		}
+		result.Receipts = append(slices.Clip(result.Receipts), &ledgerpb.Receipt{Cell: a.cell.name, Grant: grant})
 	})
 }
