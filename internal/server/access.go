@@ -63,6 +63,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.enroll.EnrollService/Join":  roleJoin,
 	"/umbra.enroll.EnrollService/Renew": roleAgent | roleHardware,
 	"/umbra.agent.AgentService/":        roleAgent,
+	"/umbra.agent.InputService/":        roleAgent,
 	"/umbra.shard.PeerService/":         roleServer,
 	"/umbra.server.ControlService/":     roleServer,
 

@@ -46,7 +46,9 @@ func newMetrics(s *Server) *metrics {
 	return m
 }
 
-func formatLabel(enumName, prefix string) string { return strings.ToLower(strings.TrimPrefix(enumName, prefix)) }
+func formatLabel(enumName, prefix string) string {
+	return strings.ToLower(strings.TrimPrefix(enumName, prefix))
+}
 
 func (m *metrics) recordCall(method string, err error, duration time.Duration) {
 	observer, isCached := m.durationByMethod.Load(method)

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/directory"
@@ -189,6 +190,9 @@ func lockDataDirectory(path string) (io.Closer, error) {
 
 func (s *Server) registerServices() {
 	umbrav1.RegisterTaskServiceServer(s.gateway, &taskService{Server: s})
+	umbrav1.RegisterArtifactServiceServer(s.gateway, &artifactService{Server: s})
+	umbrav1.RegisterOutputServiceServer(s.gateway, &outputService{Server: s})
+	agentpb.RegisterInputServiceServer(s.gateway, &inputService{Server: s})
 	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{Server: s})
 	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{Server: s})
 	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{Server: s})

@@ -117,6 +117,9 @@ func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitT
 	for index, request := range requests {
 		entry := &submissions[index]
 		if entry.submit, entry.err = newSubmitCommand(origin, request); entry.err == nil {
+			entry.err = s.pinInputs(ctx, entry.submit)
+		}
+		if entry.err == nil {
 			entry.shard = s.routeSubmission(current, entry.submit)
 			valid = append(valid, entry)
 		}

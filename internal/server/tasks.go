@@ -119,7 +119,9 @@ func hasVerdict(task *ledgerpb.Task, approved bool) bool {
 	return task.GetDecision().GetReason() == umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED
 }
 
-func describeTask(key *ledgerpb.TaskKey) string { return fmt.Sprintf("%q/%q", key.Tenant, key.RequestId) }
+func describeTask(key *ledgerpb.TaskKey) string {
+	return fmt.Sprintf("%q/%q", key.Tenant, key.RequestId)
+}
 
 func (s *taskService) ListDecisions(ctx context.Context, request *umbrav1.ListDecisionsRequest) (*umbrav1.ListDecisionsResponse, error) {
 	key, err := getCaller(ctx).resolveTaskKey(request.Tenant, request.RequestId)

@@ -1,0 +1,119 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// A server stores no artifact, output or log. It relays them from and to the
+// cells that the ledger names, so any server can continue any transfer.
+
+const (
+	// relayPriority ranks a client's transfer with repairs on a cell's link.
+	relayPriority = checkpoint.Priority(core.PurposeFetch)
+	// A running job may replace its version between the query and the connection.
+	maxOpenAttempts = 5
+)
+
+// storedObject is an object with the records of its replicas' cells.
+type storedObject struct {
+	*ledgerpb.Object
+	cells map[string]*ledgerpb.Cell
+}
+
+// queryObject runs a query for one object. It returns nil if there is none.
+func (s *Server) queryObject(ctx context.Context, shard uint32, query *shardpb.Query) (*storedObject, error) {
+	result, err := s.query(ctx, shard, query)
+	if len(result.GetObjects()) == 0 {
+		return nil, err
+	}
+	object := &storedObject{result.Objects[0], map[string]*ledgerpb.Cell{}}
+	for _, cell := range result.Cells {
+		object.cells[cell.Record.Name] = cell.Record
+	}
+	return object, nil
+}
+
+func (o *storedObject) getPeer(cell string) checkpoint.Peer {
+	return checkpoint.Peer{Name: cell, Address: o.cells[cell].GetAgent().GetAddress()}
+}
+
+// listPeers returns the replicas that include selects, in the ledger's order.
+func (o *storedObject) listPeers(include func(*ledgerpb.Replica) bool) []checkpoint.Peer {
+	var peers []checkpoint.Peer
+	for _, replica := range o.Replicas {
+		if include(replica) {
+			peers = append(peers, o.getPeer(replica.Cell))
+		}
+	}
+	return peers
+}
+
+func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
+	slices.SortStableFunc(peers, func(a, b checkpoint.Peer) int {
+		return cmp.Compare(o.cells[b.Name].GetLiveness(), o.cells[a.Name].GetLiveness())
+	})
+}
+
+// newTransport returns a transport that only dials.
+func (s *Server) newTransport() *checkpoint.Transport {
+	return checkpoint.NewTransport(checkpoint.TransportConfig{Dial: func(ctx context.Context, cell checkpoint.Peer) (net.Conn, error) {
+		raw, err := s.config.Injector.DialContext(ctx, "tcp", cell.Address)
+		if err != nil {
+			return nil, err
+		}
+		return peer.Handshake(ctx, raw, s.credentials, "", cell.Name)
+	}})
+}
+
+// openResult connects to a holder of the acknowledged result tree of the object
+// that find returns. It returns nil if there is no such tree.
+func (s *Server) openResult(ctx context.Context, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
+	for attempt := 1; ; attempt++ {
+		object, err := find()
+		if err != nil || object == nil || len(object.Content.GetResultTree()) == 0 {
+			return nil, err
+		}
+		// A random order spreads the load, and takes a retry away from a damaged copy.
+		holders := object.listPeers((*ledgerpb.Replica).GetVerified)
+		rand.Shuffle(len(holders), func(a, b int) { holders[a], holders[b] = holders[b], holders[a] })
+		object.sortByLiveness(holders)
+		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
+		errs := []error{errors.New("no cell serves a verified copy")}
+		for _, holder := range holders {
+			tree, err := s.newTransport().OpenResult(ctx, holder, checkpoint.ObjectID(object.Id), version, relayPriority)
+			if err == nil {
+				return tree, nil
+			}
+			errs = append(errs, err)
+		}
+		if err := errors.Join(errs...); attempt == maxOpenAttempts || !errors.Is(err, checkpoint.ErrNotFound) {
+			return nil, convertCellError(ctx, err)
+		}
+	}
+}
+
+// convertCellError makes a failure of a cell retryable. It keeps the status of a
+// failed send to the client.
+func convertCellError(ctx context.Context, err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	if ctx.Err() != nil {
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
