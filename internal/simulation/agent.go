@@ -88,6 +88,7 @@ func (a *agent) openSession(target *server) {
 	if target == nil {
 		target = world.DrawOne(w.World, w.servers...)
 	}
+	w.Logf("%s: connects to %s", c.name, target.name)
 	s := &session{heardAt: w.Now()}
 	s.send, s.close = w.connectSession(c, target, func(response *agentpb.SessionResponse) {
 		a.Run(func() {

@@ -142,6 +142,9 @@ func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {
 	if decision.GetOutcome() == 0 || decision.Reason == 0 || !isRepeated && decision.Version != previous.GetVersion()+1 {
 		l.cluster.Failf("P1: task %d has decision {%v} after {%v}", task.Id, decision, previous)
 	}
+	if !isRepeated && task.Status == ledgerpb.Status_STATUS_PENDING && l.time > task.Spec.Deadline {
+		l.cluster.Failf("P4: %v was deferred %d ms after its deadline", taskSummary{task}, l.time-task.Spec.Deadline)
+	}
 	if !isRepeated {
 		l.cluster.counters["decisions: "+decision.GetOutcome().String()]++
 	}

@@ -168,8 +168,8 @@ func (s *sessionSink) Close() {
 
 // connectSession opens a stream from a cell to the process that target has now.
 func (w *fleetWorkload) connectSession(c *cell, target *server, deliver func(*agentpb.SessionResponse)) (send func(*agentpb.SessionRequest), closeStream func()) {
-	sink := &sessionSink{stream: w.network.OpenStream(target.name, c.name), deliver: deliver}
-	upstream, process := w.network.OpenStream(c.name, target.name), target.process
+	upstream, downstream := w.network.Connect(c.name, target.name)
+	sink, process := &sessionSink{stream: downstream, deliver: deliver}, target.process
 	if !process.IsAlive() {
 		sink.stream.Send(func() { deliver(&agentpb.SessionResponse{Redirect: &agentpb.Redirect{}}) })
 		return func(*agentpb.SessionRequest) {}, func() {}

@@ -63,22 +63,25 @@ func (n *Network) SendPacket(from, to string, deliver func()) {
 
 // Stream is one direction of a connection. It delivers a prefix of what was sent,
 // in order, as TCP does: loss only delays it, and a partition in either direction
-// silences it for good.
+// silences the connection for good.
 type Stream struct {
 	network        *Network
 	from, to       string
 	lastDeliveryAt time.Duration
-	isBroken       bool
+	isBroken       *bool // shared with the other direction
 }
 
-// OpenStream returns a stream from from to to.
-func (n *Network) OpenStream(from, to string) *Stream { return &Stream{network: n, from: from, to: to} }
+// Connect returns the two directions of a connection.
+func (n *Network) Connect(client, server string) (upstream, downstream *Stream) {
+	isBroken := new(bool)
+	return &Stream{network: n, from: client, to: server, isBroken: isBroken}, &Stream{network: n, from: server, to: client, isBroken: isBroken}
+}
 
 // Send calls deliver at most once, after everything sent before.
 func (s *Stream) Send(deliver func()) {
 	const retransmissionTimeout = 200 * time.Millisecond
 	network, world := s.network, s.network.world
-	if s.isBroken = s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from); s.isBroken {
+	if *s.isBroken = *s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from); *s.isBroken {
 		return
 	}
 	delay := network.drawDelay()
