@@ -24,10 +24,13 @@ func (t *taskChecker) findAnomalies() {
 		return
 	}
 	request := t.FirstSubmit.Request
+	isDisturbed := t.isDisturbed(Interval{t.Revisions[0].Time, end})
+	// A synthetic job never fails by itself. It may run out of time after a delay, and checkLoss judges a lost checkpoint.
+	ranOutOfTime := last.Time+request.Duration > request.Deadline && (isDisturbed || t.wasShed())
 	switch {
-	case t.isDisturbed(Interval{t.Revisions[0].Time, end}):
-	case last.State == StateFailed && !t.wasShed():
+	case last.State == StateFailed && !ranOutOfTime && !last.hasLostCheckpoint():
 		t.report(RuleFailedTask, last.Time, "the task failed on %s: %s", last.Cell, last.Failure)
+	case isDisturbed:
 	case !last.IsFinished() && request.Deadline+stuckTimeout < end:
 		t.report(RuleStuckTask, request.Deadline, "the task is %s on %q, %v after its deadline", last.State, last.Cell, end-request.Deadline)
 	case last.IsStarted() && t.findIssuer(last.Epoch).Time+stuckTimeout < end && request.StateBytes == 0 &&

@@ -268,6 +268,10 @@ var violatingHistories = []struct {
 			f.events = append(f.events, JobEvent{TaskKey: jobKey, Version: Version{1, 1}, Kind: JobCopyReleased, Time: 12 * second, Cell: holder})
 		}
 	}},
+	{RuleCheckpointLost, "given up with intact copies", func(f *fixture) {
+		f.getJob(3).State, f.getJob(3).Failure = StateFailed, "every copy of the last checkpoint was destroyed"
+		f.addKill(30*second, 60*second, "p0-c0", "p0-c1", "p1-c0")
+	}},
 	{RuleSuccessWithoutWork, "too quick", func(f *fixture) { f.calls[0].Request.Duration = 40 * second }},
 
 	{RuleOverdue, "rejected late", func(f *fixture) { f.deferred[1].Position = newPosition(30*second + time.Millisecond) }},

@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -24,6 +25,9 @@ func (t *taskChecker) checkInstances() {
 		}
 		if revision.State == StateSucceeded {
 			t.checkSuccess(previous, revision)
+		}
+		if revision.hasLostCheckpoint() {
+			t.checkLoss(previous.Checkpoint, revision)
 		}
 		previous = revision
 	}
@@ -174,20 +178,37 @@ func (t *taskChecker) checkRelease(release *JobEvent) {
 	if current == nil || current.IsFinished() || !current.Checkpoint.HasState || current.Checkpoint.Version != release.Version {
 		return
 	}
-	hasCopy := map[string]bool{}
-	for _, holder := range current.Checkpoint.Holders {
-		hasCopy[holder] = true
+	if len(t.listCopies(current.Checkpoint, release.Time)) == 0 {
+		t.report(RuleCheckpointLost, release.Time, "%s deleted the last copy of the acknowledged checkpoint %v", release.Cell, release.Version)
 	}
+}
+
+// hasLostCheckpoint reports whether the task failed for want of its checkpoint.
+func (r *Revision) hasLostCheckpoint() bool {
+	return r.State == StateFailed && strings.Contains(r.Failure, "checkpoint")
+}
+
+// checkLoss checks that a task gave up its checkpoint only if a fault had destroyed every copy.
+func (t *taskChecker) checkLoss(checkpoint Checkpoint, failure *Revision) {
+	for _, cell := range t.listCopies(checkpoint, failure.Time-clockTolerance) {
+		if !t.run.mayHaveLostData(cell, Interval{t.Revisions[0].Time, failure.Received}) {
+			t.report(RuleCheckpointLost, failure.Received, "the task failed with %q, but %s had an intact copy of checkpoint %v", failure.Failure, cell, checkpoint.Version)
+			return
+		}
+	}
+}
+
+// listCopies returns the cells that had verified the checkpoint by the given time and not deleted it.
+func (t *Task) listCopies(checkpoint Checkpoint, at time.Duration) []string {
+	cells := slices.Clone(checkpoint.Holders)
 	for _, event := range t.Events {
-		if event.Version == release.Version && event.Time <= release.Time {
+		if event.Version == checkpoint.Version && event.Time <= at {
 			if event.Kind == JobCopyVerified {
-				hasCopy[event.Cell] = true
+				cells = append(cells, event.Cell)
 			} else if event.Kind == JobCopyReleased {
-				delete(hasCopy, event.Cell)
+				cells = slices.DeleteFunc(cells, func(cell string) bool { return cell == event.Cell })
 			}
 		}
 	}
-	if len(hasCopy) == 0 {
-		t.report(RuleCheckpointLost, release.Time, "%s deleted the last copy of the acknowledged checkpoint %v", release.Cell, release.Version)
-	}
+	return cells
 }

@@ -96,3 +96,10 @@ func (r *Run) mayHaveLostEvents(cell string, during Interval) bool {
 		return (fault.IsRestart || fault.Action == "pause") && fault.Overlaps(during)
 	})
 }
+
+// mayHaveLostData reports whether the cell's disk was erased, damaged or rolled back during the interval.
+func (r *Run) mayHaveLostData(cell string, during Interval) bool {
+	return slices.ContainsFunc(r.faultsByNode[cell], func(fault Fault) bool {
+		return slices.Contains([]string{"wipe", "corrupt", "rollback"}, fault.Action) && fault.Overlaps(during)
+	})
+}

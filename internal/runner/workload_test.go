@@ -17,7 +17,9 @@ const (
 	recoverySeconds = 14
 )
 
-func atSecond(seconds float64) scenario.Header { return scenario.Header{At: seconds} }
+func atSecond(seconds float64) scenario.Header {
+	return scenario.Header{At: math.Round(seconds*1000) / 1000}
+}
 
 func newFault(at float64, action, target string, forSeconds float64) *scenario.Fault {
 	return &scenario.Fault{Header: atSecond(at), Action: action, Target: target, ForSeconds: &forSeconds}
