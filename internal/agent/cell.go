@@ -162,8 +162,9 @@ func (c *cell) StartOperation(operation *core.Operation) {
 func (c *cell) recordOperation(ctx context.Context, operation *core.Operation, result core.Result, duration time.Duration) {
 	c.agent.metrics.recordOperation(operation, result, duration)
 	level := slog.LevelDebug
-	// A check that finds no copy is the normal start of a fetch.
-	isExpected := operation.Kind == core.OperationCheck && !operation.IsCounted
+	// A check that finds no copy is the normal start of a fetch, and a newer version may overtake a preparation.
+	isExpected := result.Status == core.StatusLost &&
+		(operation.Kind == core.OperationCheck && !operation.IsCounted || operation.Kind == core.OperationPrepare)
 	if result.Status != core.StatusOK && ctx.Err() == nil && !isExpected {
 		level = slog.LevelWarn
 	}

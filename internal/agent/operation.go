@@ -3,7 +3,6 @@ package agent
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 
@@ -34,6 +33,8 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		err = c.checkCopy(ctx, operation)
 	case core.OperationFetch:
 		err = c.fetchCopy(ctx, operation)
+	case core.OperationList:
+		result.Versions, err = c.listVersions()
 	case core.OperationDelete:
 		id := checkpoint.ObjectID(operation.ID)
 		err = c.releaseVersions(id, nil, func() error { return c.store.ReleaseObject(id) })
@@ -148,6 +149,9 @@ func (c *cell) checkCopy(ctx context.Context, operation *core.Operation) error {
 // releaseOlderVersions deletes what the acknowledged version, which is stored,
 // supersedes. A failure costs only space, until the next version.
 func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operation) {
+	if operation.KeepsVersions {
+		return
+	}
 	id, version := checkpoint.ObjectID(operation.ID), getVersion(operation.Content)
 	err := c.releaseVersions(id, &version, func() error { return c.store.ReleaseBefore(ctx, id, version) })
 	if operation.IsFinal && len(operation.Content.StateTree) == 0 {
@@ -190,22 +194,4 @@ func (c *cell) fetchCopy(ctx context.Context, operation *core.Operation) error {
 		failures = append(failures, err)
 	}
 	return errors.Join(failures...)
-}
-
-// snapshotLabel is the metadata of a task's version. A holder has no record of the task.
-type snapshotLabel struct {
-	Tenant    string `json:"tenant"`
-	RequestID string `json:"request_id"`
-}
-
-// recordCopyEvent reports an event for a version that is labelled with its task.
-func (c *cell) recordCopyEvent(kind umbrav1.JobEventKind, snapshot checkpoint.Snapshot) {
-	var label snapshotLabel
-	if json.Unmarshal(snapshot.Metadata, &label) != nil {
-		return
-	}
-	c.RecordEvent(&umbrav1.JobEvent{
-		Kind: kind, Cell: c.name, Tenant: label.Tenant, RequestId: label.RequestID,
-		Epoch: snapshot.Version.Epoch, CheckpointVersion: snapshot.Version.Sequence, StateDigest: describeSnapshot(snapshot).StateTree,
-	})
 }

@@ -270,7 +270,7 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	for _, result := range response.Results {
 		a.metrics.recordReportResult(result.Refusal)
 		if c := a.cellsByName[result.Cell]; c != nil {
-			c.applyResult(result.Number)
+			c.applyResult(result)
 		}
 	}
 	for _, refusal := range response.Refusals {
@@ -283,10 +283,14 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 
 // applyResult advances the cell only if it still awaits the result. The update
 // that precedes a result usually settles it.
-func (c *cell) applyResult(number uint64) {
+func (c *cell) applyResult(result *agentpb.ReportResult) {
+	apply := c.core.ApplyResult
+	if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
+		apply = c.core.ApplyRefusal
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := c.agent.getTime(); c.core.ApplyResult(now, number) && !c.isClosed {
+	if now := c.agent.getTime(); apply(now, result.Number) && !c.isClosed {
 		c.advance(now)
 	}
 }

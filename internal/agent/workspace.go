@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -38,6 +39,8 @@ type workspace struct {
 	// arrival is the record that announced a move to this cell, or nil.
 	arrival  *ledgerpb.Task
 	instance driver.Instance
+	// resumePoint is the last version that was restored, or captured in a consistent state.
+	resumePoint checkpoint.Version
 
 	// Guarded by the cell's mutex.
 	answeredTicket uint64
@@ -156,7 +159,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Co
 		if err != nil {
 			return nil, err
 		}
-		restored = describeSnapshot(snapshot)
+		restored, w.resumePoint = describeSnapshot(snapshot), snapshot.Version
 	} else if w.arrival != nil {
 		// The move failed and the task starts from nothing, so what was prepared is void.
 		err = checkpoint.RemoveTree(w.directory)
@@ -171,33 +174,38 @@ func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Co
 }
 
 // capture stores a version of the directories. It returns the newly staged outputs even if it fails.
-func (w *workspace) capture(ctx context.Context, operation *core.Operation) (_ *ledgerpb.Content, outputs []*umbrav1.Output, err error) {
-	c, task := w.cell, operation.Task
-	request := checkpoint.CaptureRequest{
-		Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content),
-		State: w.state, Result: w.result,
-	}
-	if operation.Purpose == core.PurposeResult {
-		request.State = nil
-	}
-	if operation.Purpose == core.PurposePrecopy || operation.Purpose == core.PurposeHandoff {
+func (w *workspace) capture(ctx context.Context, operation *core.Operation) (*ledgerpb.Content, []*umbrav1.Output, error) {
+	c, task, isPrecopy := w.cell, operation.Task, operation.Purpose == core.PurposePrecopy
+	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
-	if operation.Purpose != core.PurposePrecopy {
-		if request.Metadata, err = json.Marshal(snapshotLabel{Tenant: task.Tenant, RequestID: task.RequestId}); err != nil {
-			return nil, nil, err
-		}
+	resume := sync.OnceFunc(w.instance.Resume)
+	defer resume()
+	outputs, err := w.instance.Pause(ctx, operation.WorkDone)
+	if err != nil {
+		return nil, outputs, err
 	}
-	// A program runs on through a pre-copy. A synthetic job writes only when it is paused.
-	if operation.Purpose != core.PurposePrecopy || task.Spec.Exec == nil {
-		defer w.instance.Resume()
-		if outputs, err = w.instance.Pause(ctx, operation.WorkDone); err != nil {
-			return nil, outputs, err
-		}
+	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result}
+	switch cooperating, isCooperating := w.instance.(driver.Cooperating); {
+	case operation.Purpose == core.PurposeResult:
+	case isCooperating && !cooperating.IsStateConsistent():
+		request.RepeatStateOf = new(w.resumePoint)
+	default:
+		request.State = w.state
+	}
+	if isPrecopy {
+		resume()
+	} else if request.Metadata, err = json.Marshal(snapshotLabel{
+		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: operation.WorkDone, OutputCount: operation.OutputCount + uint64(len(outputs)),
+	}); err != nil {
+		return nil, outputs, err
 	}
 	snapshot, err := c.store.Capture(ctx, request)
 	if err != nil {
 		return nil, outputs, err
+	}
+	if !isPrecopy {
+		w.resumePoint = snapshot.Version
 	}
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	return describeSnapshot(snapshot), outputs, nil

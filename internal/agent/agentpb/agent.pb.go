@@ -431,12 +431,9 @@ func (x *ScheduleUpdate) GetFlags() *ScheduleFlags {
 
 type ScheduleFlags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The agent keeps stored data that the schedule omits, as it must after the
-	// ledger was restored from a backup.
-	RetainUnlisted bool `protobuf:"varint,1,opt,name=retain_unlisted,json=retainUnlisted,proto3" json:"retain_unlisted,omitempty"`
 	// A move from a cell of this cell's platform is in progress, so periodic
-	// checkpoints, repairs and scrubs from and to this cell yield the backplane.
-	PlatformEvacuating bool `protobuf:"varint,2,opt,name=platform_evacuating,json=platformEvacuating,proto3" json:"platform_evacuating,omitempty"`
+	// checkpoints from and to this cell yield the backplane.
+	PlatformEvacuating bool `protobuf:"varint,1,opt,name=platform_evacuating,json=platformEvacuating,proto3" json:"platform_evacuating,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -469,13 +466,6 @@ func (x *ScheduleFlags) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ScheduleFlags.ProtoReflect.Descriptor instead.
 func (*ScheduleFlags) Descriptor() ([]byte, []int) {
 	return file_agent_agentpb_agent_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ScheduleFlags) GetRetainUnlisted() bool {
-	if x != nil {
-		return x.RetainUnlisted
-	}
-	return false
 }
 
 func (x *ScheduleFlags) GetPlatformEvacuating() bool {
@@ -772,10 +762,9 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\aobjects\x18\x06 \x03(\v2\x14.umbra.ledger.ObjectR\aobjects\x12(\n" +
 	"\x10removed_task_ids\x18\a \x03(\x04R\x0eremovedTaskIds\x12,\n" +
 	"\x12removed_object_ids\x18\b \x03(\x04R\x10removedObjectIds\x120\n" +
-	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\"i\n" +
-	"\rScheduleFlags\x12'\n" +
-	"\x0fretain_unlisted\x18\x01 \x01(\bR\x0eretainUnlisted\x12/\n" +
-	"\x13platform_evacuating\x18\x02 \x01(\bR\x12platformEvacuating\"k\n" +
+	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\"@\n" +
+	"\rScheduleFlags\x12/\n" +
+	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\"k\n" +
 	"\fReportResult\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +

@@ -70,8 +70,9 @@ type Cell struct {
 	// queuedMoveCount counts the moves that are not admitted to the link.
 	queuedMoveCount int
 
-	budget budget
-	store  store
+	budget    budget
+	store     store
+	inventory inventory
 }
 
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
@@ -113,7 +114,9 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	if update.Flags != nil || update.Full {
 		c.flags = update.Flags
 		c.wakeJobs()
-		c.queueUnlistedObjects()
+	}
+	if update.Record != nil {
+		c.setReconciliation(update.Record.Reconciliation)
 	}
 	for _, task := range update.Tasks {
 		j := c.getJob(task.Id)
@@ -144,7 +147,9 @@ func (c *Cell) clearSchedule() {
 	}
 	for _, o := range c.store.objects {
 		o.record = nil
+		c.queueObject(o)
 	}
+	c.inventory.reportNumber, c.inventory.isListed = 0, false
 }
 
 // EndSession records that the session is lost. Jobs keep following their profiles.
@@ -169,9 +174,12 @@ func (c *Cell) SetClockOffset(offset int64) {
 // CompleteOperation records the end of an operation that Effects.StartOperation began.
 func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result) {
 	c.now = max(c.now, now)
-	if operation.Task == nil {
+	switch {
+	case operation.Kind == OperationList:
+		c.completeListing(result)
+	case operation.Task == nil:
 		c.completeObjectOperation(c.findObject(operation.ID), result)
-	} else {
+	default:
 		c.completeJobOperation(c.findJob(operation.ID), result)
 	}
 }
@@ -199,7 +207,7 @@ func (c *Cell) Advance(now int64) {
 		c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool { return j.isObsolete })
 	}
 	c.advanceObjects()
-	c.wakeAt = min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt)
+	c.wakeAt = min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory())
 	for _, j := range c.jobs {
 		c.wakeAt = min(c.wakeAt, j.wakeAt)
 	}

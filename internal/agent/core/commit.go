@@ -144,7 +144,7 @@ func (c *Cell) startCapture(j *job) {
 	}
 	c.getObject(j.id).isStored = true
 	c.startJobOperation(j, &Operation{
-		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone,
+		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
 	})
 }
 
@@ -163,6 +163,9 @@ func (c *Cell) completeCapture(j *job, result Result) {
 		}
 	case StatusJobFailed:
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})
+	case StatusLost:
+		c.suspectObject(c.getObject(j.id))
+		fallthrough
 	default:
 		c.recordLocalFailure(j, result.Message)
 	}

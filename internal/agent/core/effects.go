@@ -56,6 +56,8 @@ const (
 	OperationFetch
 	// OperationDelete deletes the object.
 	OperationDelete
+	// OperationList lists the stored versions of all objects.
+	OperationList
 )
 
 // Purpose is the reason for a capture or a transfer. A lower value has precedence on the link.
@@ -88,12 +90,16 @@ type Operation struct {
 	Cells   []string
 	// WorkDone is the job's total work at a capture, in microjoules.
 	WorkDone int64
+	// OutputCount is the number of outputs that the task had staged before a capture.
+	OutputCount uint64
 	// Scrub makes a check read every chunk.
 	Scrub bool
 	// IsCounted tells a check that the ledger counts this copy, so that its absence is a loss.
 	IsCounted bool
 	// IsFinal tells a check or a fetch that no job will resume from Content.
 	IsFinal bool
+	// KeepsVersions forbids a check or a fetch to delete anything.
+	KeepsVersions bool
 }
 
 // Status classifies the end of an operation.
@@ -123,4 +129,6 @@ type Result struct {
 	Receipts []*ledgerpb.Receipt
 	// BytesSent counts the bytes that a replication sent to its first hop.
 	BytesSent int64
+	// Versions is the result of a listing.
+	Versions []*ledgerpb.StoredVersion
 }

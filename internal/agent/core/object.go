@@ -120,14 +120,6 @@ func (c *Cell) queueObject(o *object) {
 	}
 }
 
-func (c *Cell) queueUnlistedObjects() {
-	for _, o := range c.store.objects {
-		if o.record == nil {
-			c.queueObject(o)
-		}
-	}
-}
-
 func (c *Cell) advanceObjects() {
 	s := &c.store
 	if s.retryAt <= c.now {
@@ -166,7 +158,7 @@ func (c *Cell) advanceObject(o *object) {
 		// A copy that the ledger does not count must be read before the cell claims it.
 		c.startObjectOperation(o, &Operation{
 			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(),
-			IsCounted: o.replica.GetVerified(), IsFinal: o.record.ExpiresAt != 0,
+			IsCounted: o.replica.GetVerified(),
 		})
 	case o.isHeld != o.replica.GetVerified() || o.isHeld && o.replica.GetFetching():
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
@@ -178,7 +170,7 @@ func (c *Cell) advanceObject(o *object) {
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.replica.GetFetching():
 		o.isStored = true
-		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o), IsFinal: o.record.ExpiresAt != 0})
+		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
 	}
 }
 
@@ -210,7 +202,7 @@ func (c *Cell) releaseObject(o *object) {
 	if !o.isStored {
 		index, _ := c.searchObjects(o.id)
 		c.store.objects = slices.Delete(c.store.objects, index, index+1)
-	} else if !c.flags.GetRetainUnlisted() {
+	} else if !c.isReconciling() {
 		o.checked, o.received, o.isHeld = nil, nil, false
 		c.startObjectOperation(o, &Operation{Kind: OperationDelete})
 	}
@@ -218,6 +210,7 @@ func (c *Cell) releaseObject(o *object) {
 
 func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	operation.ID, o.operation, o.isCancelled = o.id, operation, false
+	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling()
 	c.countOperation(operation, 1)
 	c.effects.StartOperation(operation)
 }

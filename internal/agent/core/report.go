@@ -34,11 +34,14 @@ func (c *Cell) sendReport(report *ledgerpb.Report) uint64 {
 }
 
 // ApplyResult records that the planner has answered a report. The updates that
-// precede the result show whether it was accepted, so the refusal is not needed:
-// a commit that they do not cover is replicated and reported again. It
-// returns false if nothing awaited the result.
+// precede the result show its effect: a commit that they do not cover is
+// replicated and reported again. It returns false if nothing awaited the result.
 func (c *Cell) ApplyResult(now int64, number uint64) bool {
 	c.now = max(c.now, now)
+	if number == c.inventory.reportNumber {
+		c.completeInventoryPart(true)
+		return true
+	}
 	j := c.reporters[number]
 	if j == nil {
 		return false
@@ -49,6 +52,16 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 		j.retry.recordFailure(c.now)
 	}
 	j.report, j.wakeAt = pendingReport{}, 0
+	return true
+}
+
+// ApplyRefusal is ApplyResult for a report that the planner has refused.
+func (c *Cell) ApplyRefusal(now int64, number uint64) bool {
+	if number != c.inventory.reportNumber {
+		return c.ApplyResult(now, number)
+	}
+	c.now = max(c.now, now)
+	c.completeInventoryPart(false)
 	return true
 }
 

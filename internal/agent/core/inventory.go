@@ -1,0 +1,76 @@
+package core
+
+import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+
+// maxInventoryPartLength bounds the versions in one InventoryReport.
+const maxInventoryPartLength = 1000
+
+// inventory tells the planner what the cell stores, after the ledger was restored
+// from a backup. The disk may then be ahead of the ledger, so nothing is deleted
+// until the cell's record says that reconciliation is over.
+type inventory struct {
+	state     ledgerpb.Reconciliation
+	isListing bool
+	isListed  bool
+	// unreported lists the versions that no answered report has named.
+	unreported []*ledgerpb.StoredVersion
+	// reportNumber is that of the part that awaits its result, or 0.
+	reportNumber uint64
+	retry        backoff
+}
+
+func (c *Cell) isReconciling() bool {
+	return c.inventory.state != ledgerpb.Reconciliation_RECONCILIATION_NONE
+}
+
+func (c *Cell) setReconciliation(state ledgerpb.Reconciliation) {
+	wasReconciling := c.isReconciling()
+	if state != c.inventory.state {
+		c.inventory = inventory{state: state, isListing: c.inventory.isListing}
+	}
+	if wasReconciling && !c.isReconciling() {
+		for _, o := range c.store.objects {
+			c.invalidateCheck(o)
+		}
+	}
+}
+
+// advanceInventory returns the time at which it must be called again.
+func (c *Cell) advanceInventory() (wakeAt int64) {
+	v := &c.inventory
+	switch {
+	case v.state != ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE || !c.isSynchronized || v.isListing || v.reportNumber != 0:
+	case c.now < v.retry.retryAt:
+		return v.retry.retryAt
+	case !v.isListed:
+		v.isListing = true
+		c.effects.StartOperation(&Operation{Kind: OperationList})
+	default:
+		part := v.unreported[:min(len(v.unreported), maxInventoryPartLength)]
+		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{
+			Inventory: &ledgerpb.InventoryReport{Versions: part, IsLast: len(part) == len(v.unreported)},
+		}})
+	}
+	return Never
+}
+
+func (c *Cell) completeListing(result Result) {
+	v := &c.inventory
+	v.isListing, v.isListed, v.unreported = false, result.Status == StatusOK, result.Versions
+	if !v.isListed {
+		v.retry.recordFailure(c.now)
+	}
+}
+
+// completeInventoryPart moves on to the next part. The whole inventory is repeated
+// if a part was not accepted, or if the record still asks for it after the last.
+func (c *Cell) completeInventoryPart(isAccepted bool) {
+	v := &c.inventory
+	v.reportNumber = 0
+	if isAccepted && len(v.unreported) > maxInventoryPartLength {
+		v.unreported = v.unreported[maxInventoryPartLength:]
+		return
+	}
+	v.isListed, v.unreported = false, nil
+	v.retry.recordFailure(c.now)
+}

@@ -1,0 +1,58 @@
+package agent
+
+import (
+	"encoding/json"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// snapshotLabel is the metadata of a task's checkpoint or result. It tells a
+// holder, which has no record of the task, what it holds. An artifact has no
+// label, and neither has a pre-copy, from which nothing may resume.
+type snapshotLabel struct {
+	Tenant      string `json:"tenant"`
+	RequestID   string `json:"request_id"`
+	WorkDone    int64  `json:"work_done"`
+	OutputCount uint64 `json:"output_count"`
+}
+
+func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {
+	exists = json.Unmarshal(snapshot.Metadata, &label) == nil
+	return label, exists
+}
+
+// recordCopyEvent reports an event for a version that has a label.
+func (c *cell) recordCopyEvent(kind umbrav1.JobEventKind, snapshot checkpoint.Snapshot) {
+	if label, exists := readLabel(snapshot); exists {
+		c.RecordEvent(&umbrav1.JobEvent{
+			Kind: kind, Cell: c.name, Tenant: label.Tenant, RequestId: label.RequestID,
+			Epoch: snapshot.Version.Epoch, CheckpointVersion: snapshot.Version.Sequence, StateDigest: describeSnapshot(snapshot).StateTree,
+		})
+	}
+}
+
+// listVersions returns the stored versions, except pre-copies.
+func (c *cell) listVersions() ([]*ledgerpb.StoredVersion, error) {
+	ids, err := c.store.ListObjects()
+	if err != nil {
+		return nil, err
+	}
+	var versions []*ledgerpb.StoredVersion
+	for _, id := range ids {
+		snapshots, err := c.store.ListSnapshots(id)
+		if err != nil {
+			return nil, err
+		}
+		for _, snapshot := range snapshots {
+			if label, hasLabel := readLabel(snapshot); hasLabel || !snapshot.State.Exists() {
+				versions = append(versions, &ledgerpb.StoredVersion{
+					ObjectId: uint64(id), Tenant: label.Tenant, RequestId: label.RequestID,
+					Checkpoint: &ledgerpb.Checkpoint{Content: describeSnapshot(snapshot), WorkDone: label.WorkDone, OutputCount: label.OutputCount},
+				})
+			}
+		}
+	}
+	return versions, nil
+}
