@@ -1,0 +1,157 @@
+"""Tests against the cluster of $UMBRA_CONFIG, which `go test ./clients/python` starts."""
+
+import json
+import os
+import random
+import select
+import socket
+import tempfile
+import threading
+import unittest
+from contextlib import suppress
+from dataclasses import replace
+from datetime import datetime, timedelta
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import umbra
+from umbra._transfer import resolve_output_path
+
+SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(seconds=0.1), deadline=timedelta(hours=1), synthetic=True)
+
+
+class UnreliableProxy:
+    """Relays TCP to a server, and breaks each connection after max_bytes in one direction."""
+
+    def __init__(self, endpoint: str, max_bytes: int) -> None:
+        url = urlsplit(endpoint)
+        self._server_address, self._max_bytes = (url.hostname, url.port or 443), max_bytes
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.endpoint = f"https://127.0.0.1:{self._listener.getsockname()[1]}"
+        self.break_count = 0
+        threading.Thread(target=self._accept_connections, daemon=True).start()
+
+    def close(self) -> None:
+        self._listener.close()
+
+    def _accept_connections(self) -> None:
+        with suppress(OSError):
+            while True:
+                threading.Thread(target=self._relay_bytes, args=[self._listener.accept()[0]], daemon=True).start()
+
+    def _relay_bytes(self, client: socket.socket) -> None:
+        with suppress(OSError), client, socket.create_connection(self._server_address) as server:
+            byte_counts = {client: 0, server: 0}
+            while max(byte_counts.values()) < self._max_bytes:
+                source = select.select([client, server], [], [])[0][0]
+                if not (data := source.recv(min(1 << 16, self._max_bytes - byte_counts[source]))):
+                    return
+                byte_counts[source] += len(data)
+                (server if source is client else client).sendall(data)
+            self.break_count += 1
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.config = json.loads(Path(os.environ["UMBRA_CONFIG"]).read_text())
+        self.client = self.enterContext(umbra.Client.from_config())
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def connect_to(self, endpoints: list[str], retry_timeout: float = 30) -> umbra.Client:
+        token = self.config["tenant_tokens"]["example"]
+        return self.enterContext(umbra.Client(endpoints, self.config["ca_file"], token, retry_timeout=retry_timeout))
+
+    def connect_unreliably(self, max_bytes: int) -> tuple[umbra.Client, UnreliableProxy]:
+        proxy = UnreliableProxy(self.config["endpoints"][0], max_bytes)
+        self.addCleanup(proxy.close)
+        return self.connect_to([proxy.endpoint]), proxy
+
+    def test_submit_is_idempotent_and_errors_have_codes(self) -> None:
+        spec = replace(SPEC, duration=timedelta(minutes=5))
+        first, retry = self.client.submit("once", spec), self.client.submit("once", spec)
+        self.assertEqual((first.decision.outcome, retry.decision.version), (umbra.Outcome.ACCEPTED, 1))
+        with self.assertRaises(TimeoutError):
+            self.client.wait("once", timeout=0)
+
+        results = self.client.submit_many({"once": SPEC, "negative": replace(SPEC, power_watts=-1)})
+
+        codes = [result.code for result in results.values() if isinstance(result, umbra.UmbraError)]
+        self.assertEqual(codes, ["already_exists", "invalid_argument"])
+        self.assertEqual(self.client.explain("once").version, 0)
+        self.assertEqual(self.client.cancel("once").state, umbra.TaskState.CANCELLED)
+        self.assertEqual([decision.version for decision in self.client.list_decisions("once")][:1], [1])
+
+    def test_plan_gives_the_quantities(self) -> None:
+        decision = self.client.plan(replace(SPEC, power_watts=5000))
+        self.assertEqual((decision.outcome, decision.reason.requested), (umbra.Outcome.REJECTED, 5000))
+
+    def test_many_tasks_are_submitted_and_watched_in_order_across_broken_connections(self) -> None:
+        client, proxy = self.connect_unreliably(max_bytes=200_000)
+        specs = {f"many-{index}": replace(SPEC, labels={"test": "many"}) for index in range(120)}
+        revisions: dict[str, list[int]] = {request_id: [] for request_id in specs}
+        with client.watch(labels={"test": "many"}) as watch:
+            for request_id in specs:
+                self.client.submit(request_id, specs[request_id])
+            client.submit_many(specs)
+            finished = client.wait_many(list(specs))
+            unfinished_ids = set(specs)
+            for task in watch:
+                revisions[task.request_id].append(task.revision)
+                if task.state.is_final:
+                    unfinished_ids.remove(task.request_id)
+                if not unfinished_ids:
+                    break
+
+        for request_id, task in finished.items():
+            self.assertEqual(task.state, umbra.TaskState.SUCCEEDED)
+            self.assertEqual(revisions[request_id], list(range(1, task.revision + 1)))
+        self.assertEqual({task.request_id for task in client.list_tasks(labels={"test": "many"})}, set(specs))
+        self.assertGreater(proxy.break_count, 0)
+
+    def test_calls_fail_over_from_silent_and_refusing_servers(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        refusing = self.enterContext(socket.socket())
+        refusing.bind(("127.0.0.1", 0))
+        endpoints = [f"https://127.0.0.1:{server.getsockname()[1]}" for server in (silent, refusing)]
+
+        self.assertEqual(self.connect_to(endpoints + self.config["endpoints"]).submit("over", SPEC).request_id, "over")
+        with self.assertRaises(umbra.UmbraError) as raised:
+            self.connect_to(endpoints[1:], retry_timeout=0.1).get_task("over")
+        self.assertEqual(raised.exception.code, "unavailable")
+
+    def test_input_and_outputs_survive_broken_connections(self) -> None:
+        client, proxy = self.connect_unreliably(max_bytes=4_000_000)
+        content = random.Random(1).randbytes(5_000_000)
+        (self.directory / "scene.bin").write_bytes(content)
+        script = 'mkdir out && cp "$UMBRA_INPUT_DIR/in" out/copy && : > out/empty && echo copied'
+        spec = replace(
+            SPEC,
+            synthetic=False,
+            command=["/bin/sh", "-c", script],
+            duration=timedelta(minutes=1),
+            inputs={"in": client.upload(self.directory / "scene.bin")},
+            output_paths=["out"],
+        )
+        client.submit("copy", spec)
+
+        task = client.wait("copy")
+
+        self.assertEqual((task.state, task.exit_code), (umbra.TaskState.SUCCEEDED, 0), task.failure)
+        paths = client.download_outputs("copy", self.directory / "results")
+        self.assertEqual({path.name: path.read_bytes() for path in paths}, {"copy": content, "empty": b""})
+        self.assertEqual(b"".join(data for _, data in client.read_logs("copy")), b"copied\n")
+        self.assertGreaterEqual(proxy.break_count, 2)
+
+    def test_outputs_stay_in_their_directory(self) -> None:
+        results = self.directory / "results"
+        results.mkdir()
+        (results / "link").symlink_to(self.directory)
+        for name in ["../file", str(self.directory / "file"), "link/file", "..", ""]:
+            with self.subTest(name), self.assertRaises(ValueError):
+                resolve_output_path(results, name)
+
+    def test_spec_refuses_ambiguous_values(self) -> None:
+        with self.assertRaisesRegex(ValueError, "time zone"):
+            replace(SPEC, deadline=datetime(2030, 1, 1))
+        with self.assertRaisesRegex(TypeError, "expected a list"):
+            replace(SPEC, synthetic=False, command="echo hello")

@@ -1,0 +1,19 @@
+"""Client for the Umbra scheduler. Start with Client.from_config."""
+
+from umbra._client import Client, Watch
+from umbra._model import Decision, Outcome, Priority, Reason, Task, TaskSpec, TaskState, Window
+from umbra._transport import UmbraError
+
+__all__ = [
+    "Client",
+    "Decision",
+    "Outcome",
+    "Priority",
+    "Reason",
+    "Task",
+    "TaskSpec",
+    "TaskState",
+    "UmbraError",
+    "Watch",
+    "Window",
+]

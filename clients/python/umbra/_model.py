@@ -1,0 +1,219 @@
+"""Typed views of the API's JSON, which omits zeros and sends 64-bit integers as strings."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from enum import StrEnum
+from typing import Any, Self
+
+Message = dict[str, Any]
+
+
+class Priority(StrEnum):
+    BATCH = "PRIORITY_BATCH"
+    STANDARD = "PRIORITY_STANDARD"
+    CRITICAL = "PRIORITY_CRITICAL"
+
+
+class Outcome(StrEnum):
+    ACCEPTED = "OUTCOME_ACCEPTED"
+    ACCEPTED_WITH_CHANGES = "OUTCOME_ACCEPTED_WITH_CHANGES"
+    DEFERRED = "OUTCOME_DEFERRED"
+    REJECTED = "OUTCOME_REJECTED"
+    NEEDS_APPROVAL = "OUTCOME_NEEDS_APPROVAL"
+
+
+class TaskState(StrEnum):
+    PENDING = "TASK_STATE_PENDING"
+    RUNNING = "TASK_STATE_RUNNING"
+    SUSPENDED = "TASK_STATE_SUSPENDED"
+    MOVING = "TASK_STATE_MOVING"
+    SUCCEEDED = "TASK_STATE_SUCCEEDED"
+    FAILED = "TASK_STATE_FAILED"
+    CANCELLED = "TASK_STATE_CANCELLED"
+    REJECTED = "TASK_STATE_REJECTED"
+
+    @property
+    def is_final(self) -> bool:
+        return self in (TaskState.SUCCEEDED, TaskState.FAILED, TaskState.CANCELLED, TaskState.REJECTED)
+
+
+def parse_time(text: str | None) -> datetime | None:
+    return datetime.fromisoformat(text) if text else None
+
+
+def list_strings(name: str, values: Sequence[str]) -> list[str]:
+    """Return values as a list. A str is a Sequence[str] too, but would become a list of characters."""
+    if isinstance(values, str):
+        raise TypeError(f"{name} is the str {values!r}, expected a list of str")
+    return list(values)
+
+
+@dataclass(frozen=True, kw_only=True)
+class TaskSpec:
+    """A job and its needs. It has either a command or synthetic=True.
+
+    A time given as a timedelta counts from the creation of the spec, so submitting one spec again is a retry.
+    """
+
+    power_watts: float
+    duration: timedelta
+    deadline: datetime | timedelta
+    command: Sequence[str] = ()
+    env: Mapping[str, str] = field(default_factory=dict)
+    synthetic: bool = False
+    dirty_fraction: float | None = None
+    min_power_watts: float | None = None
+    heat_watts: float | None = None
+    priority: Priority | None = None
+    state_bytes: int | None = None
+    memory_bytes: int | None = None
+    checkpoint_interval: timedelta | None = None
+    earliest_start: datetime | timedelta | None = None
+    max_duration: timedelta | None = None
+    max_attempts: int | None = None
+    forbid_suspension: bool = False
+    platforms: Sequence[str] = ()
+    cells: Sequence[str] = ()
+    labels: Mapping[str, str] = field(default_factory=dict)
+    inputs: Mapping[str, str] = field(default_factory=dict)
+    """The name of an uploaded artifact for each path in the job's input directory."""
+    output_paths: Sequence[str] = ()
+    _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), repr=False, compare=False)
+
+    def __post_init__(self) -> None:
+        if self.synthetic == bool(self.command):
+            raise ValueError("a TaskSpec needs either command or synthetic=True")
+        if self.env if self.synthetic else self.dirty_fraction is not None:
+            raise ValueError("env requires command, and dirty_fraction requires synthetic=True")
+        self.to_message()
+
+    def _format_time(self, name: str, value: datetime | timedelta | None) -> str | None:
+        if isinstance(value, timedelta):
+            value = self._created_at + value
+        if value is not None and value.utcoffset() is None:
+            raise ValueError(f"{name} is {value}, expected a datetime with a time zone")
+        return None if value is None else value.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+    def to_message(self) -> Message:
+        """Return the spec in the API's JSON form, in which null means unset."""
+
+        def format_duration(value: timedelta | None) -> str | None:
+            return None if value is None else f"{value.total_seconds():.6f}s"
+
+        driver: Message = {"exec": {"command": list_strings("command", self.command), "env": dict(self.env)}}
+        if self.synthetic:
+            driver = {"synthetic": {"dirtyFraction": self.dirty_fraction}}
+        return driver | {
+            "powerWatts": self.power_watts,
+            "minPowerWatts": self.min_power_watts,
+            "heatWatts": self.heat_watts,
+            "duration": format_duration(self.duration),
+            "maxDuration": format_duration(self.max_duration),
+            "checkpointInterval": format_duration(self.checkpoint_interval),
+            "deadline": self._format_time("deadline", self.deadline),
+            "earliestStart": self._format_time("earliest_start", self.earliest_start),
+            "priority": self.priority,
+            "stateBytes": self.state_bytes,
+            "memoryBytes": self.memory_bytes,
+            "maxAttempts": self.max_attempts,
+            "forbidSuspension": self.forbid_suspension,
+            "platforms": list_strings("platforms", self.platforms),
+            "cells": list_strings("cells", self.cells),
+            "labels": dict(self.labels),
+            "inputs": [{"artifact": artifact, "path": path} for path, artifact in self.inputs.items()],
+            "outputPaths": list_strings("output_paths", self.output_paths),
+        }
+
+
+@dataclass(frozen=True)
+class Reason:
+    """The cause of a decision. requested and available are in the unit of resource."""
+
+    code: str
+    message: str
+    resource: str | None
+    requested: float
+    available: float
+
+
+@dataclass(frozen=True)
+class Window:
+    """A planned start and finish, which is an estimate unless it is reserved."""
+
+    start: datetime | None
+    end: datetime | None
+    is_reserved: bool
+
+
+@dataclass(frozen=True)
+class Decision:
+    version: int
+    """Counts from 1 without gaps. It is 0 for a decision that was not committed."""
+    outcome: Outcome
+    decided_at: datetime | None
+    reason: Reason
+    window: Window
+    message: Message = field(repr=False)
+    """The API's JSON, with the changes and the suggestion."""
+
+    @classmethod
+    def from_message(cls, message: Message) -> Self:
+        reason, window = message.get("reason", {}), message.get("window", {})
+        return cls(
+            version=int(message.get("version", 0)),
+            outcome=Outcome(message["outcome"]),
+            decided_at=parse_time(message.get("decidedAt")),
+            reason=Reason(
+                code=reason.get("code", ""),
+                message=reason.get("message", ""),
+                resource=reason.get("resource"),
+                requested=float(reason.get("requested", 0)),
+                available=float(reason.get("available", 0)),
+            ),
+            window=Window(
+                parse_time(window.get("start")), parse_time(window.get("end")), window.get("reserved", False)
+            ),
+            message=message,
+        )
+
+
+@dataclass(frozen=True)
+class Task:
+    tenant: str
+    request_id: str
+    revision: int
+    """Increases with every change to the task."""
+    state: TaskState
+    decision: Decision
+    cell: str | None
+    epoch: int
+    labels: Mapping[str, str]
+    finished_at: datetime | None
+    last_checkpoint_at: datetime | None
+    exit_code: int | None
+    failure: str | None
+    energy_watt_hours: float
+    transferred_bytes: int
+    message: Message = field(repr=False)
+    """The API's JSON, with the spec, the reservation and the checkpoint."""
+
+    @classmethod
+    def from_message(cls, message: Message) -> Self:
+        return cls(
+            tenant=message["tenant"],
+            request_id=message["requestId"],
+            revision=int(message.get("revision", 0)),
+            state=TaskState(message["state"]),
+            decision=Decision.from_message(message["decision"]),
+            cell=message.get("cell"),
+            epoch=int(message.get("epoch", 0)),
+            labels=message.get("spec", {}).get("labels", {}),
+            finished_at=parse_time(message.get("finishedAt")),
+            last_checkpoint_at=parse_time(message.get("checkpoint", {}).get("committedAt")),
+            exit_code=message.get("exitCode"),
+            failure=message.get("failure"),
+            energy_watt_hours=float(message.get("energyWattHours", 0)),
+            transferred_bytes=int(message.get("transferredBytes", 0)),
+            message=message,
+        )

@@ -1,0 +1,70 @@
+"""Resumable uploads and downloads. Memory use does not depend on the size of a file."""
+
+import hashlib
+import json
+from base64 import b64decode, b64encode
+from collections.abc import Callable
+from pathlib import Path
+
+from umbra._model import Message
+from umbra._transport import Transport, UmbraError
+
+ProgressCallback = Callable[[int, int], None]
+"""Receives the number of bytes that are done, and the total."""
+
+UPLOAD_PART_BYTES = 2 << 20
+TRANSFER_SILENCE_SECONDS = 30
+# The answer to the last part of an upload waits for the whole file to be replicated.
+MIN_REPLICATION_BYTES_PER_SECOND = 1e6
+
+
+def upload_file(transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None) -> None:
+    """Upload path as the artifact that key names, from wherever an earlier upload ended."""
+    with path.open("rb") as file:
+        digest = hashlib.file_digest(file, "sha256").hexdigest()
+        size = file.tell()
+        response = transport.call("ArtifactService/CreateArtifact", key | {"sizeBytes": size, "sha256": digest})
+        offset, part = 0, b""  # An empty part asks where to resume.
+        while not response["artifact"].get("complete"):
+            replication_seconds = size / MIN_REPLICATION_BYTES_PER_SECOND if offset + len(part) == size else 0
+            timeout = TRANSFER_SILENCE_SECONDS + replication_seconds
+            request = key | {"offset": offset, "data": b64encode(part).decode()}
+            response = transport.call("ArtifactService/UploadArtifact", request, timeout)
+            offset = int(response.get("nextOffset", 0))
+            file.seek(offset)
+            part_size = max(0, min(UPLOAD_PART_BYTES, size - offset))
+            if len(part := file.read(part_size)) < part_size:
+                raise OSError(f"{path} became shorter than {size} bytes during its upload")
+            if on_progress:
+                on_progress(offset, size)
+
+
+def resolve_output_path(directory: Path, name: str) -> Path:
+    """Return the path of an output, unless its name or a symbolic link leads out of directory."""
+    path = directory / name
+    if not path.parent.resolve().is_relative_to(directory.resolve()) or path.name == ".." or path == directory:
+        raise ValueError(f"the output {name!r} would be written outside {directory}")
+    return path
+
+
+def download_output(transport: Transport, task: Message, name: str, size: int, path: Path) -> None:
+    """Write an output to path, which appears only when it is complete. It continues an earlier download."""
+    key = {"tenant": task["tenant"], "requestId": task["requestId"]}
+    identity = hashlib.sha256(json.dumps([key, task["submittedAt"], name]).encode()).hexdigest()
+    partial_path = path.with_name(f".umbra-{identity[:32]}.partial")
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with partial_path.open("ab") as file:
+
+        def get_request() -> Message:
+            return key | {"ranges": [{"name": name, "offset": file.tell()}]}
+
+        if file.tell() < size:
+            for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
+                if data := b64decode(piece.get("data", "")):
+                    if int(piece.get("offset", 0)) != file.tell():
+                        raise UmbraError("internal", f"a piece of {name!r} does not start at offset {file.tell()}")
+                    file.write(data)
+        if file.tell() != size:
+            partial_path.unlink()
+            raise UmbraError("data_loss", f"the download of {name!r} has {file.tell()} bytes, expected {size}")
+    partial_path.replace(path)

@@ -1,0 +1,186 @@
+"""Connect JSON over HTTP/1.1, with failover and retries."""
+
+import json
+import random
+import ssl
+import struct
+import time
+from collections import deque
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from http import HTTPStatus
+from http.client import HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from umbra._model import Message
+
+MAX_BACKOFF_SECONDS = 1.0
+MAX_MESSAGE_BYTES = 256 << 20
+ENVELOPE_HEADER = struct.Struct(">BI")
+END_OF_STREAM_FLAG = 0x02
+
+
+class UmbraError(Exception):
+    """A call that failed. code is a Connect error code, such as "not_found"."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+    @property
+    def is_retryable(self) -> bool:
+        """Whether the cluster was unreachable or overloaded. The call may have taken effect, and is safe to repeat."""
+        return self.code in ("unavailable", "resource_exhausted", "deadline_exceeded")
+
+
+class Server:
+    """One server and its idle connections."""
+
+    def __init__(self, endpoint: str, tls_context: ssl.SSLContext) -> None:
+        url = urlsplit(endpoint.strip() if "://" in endpoint else f"https://{endpoint.strip()}")
+        if url.scheme != "https" or not url.hostname or url.port == 0 or url.path.strip("/"):
+            raise ValueError(f"endpoint is {endpoint!r}, expected https://host:port")
+        self._address = url.netloc
+        self._tls_context = tls_context
+        self._idle_connections: deque[HTTPSConnection] = deque()
+
+    @contextmanager
+    def post(self, method: str, headers: dict[str, str], body: bytes, timeout: float) -> Iterator[HTTPResponse]:
+        """Yield a successful response. Every failure, also while it is read, becomes an UmbraError."""
+        try:
+            connection = self._idle_connections.pop()
+        except IndexError:
+            connection = HTTPSConnection(self._address, context=self._tls_context)
+        is_reusable = False
+        try:
+            connection.timeout = timeout
+            if connection.sock is not None:
+                connection.sock.settimeout(timeout)
+            connection.request("POST", f"/umbra.v1.{method}", body, headers)
+            response = connection.getresponse()
+            if response.status != HTTPStatus.OK:
+                raise parse_error(response)
+            yield response
+            is_reusable = response.isclosed()
+        except ssl.SSLCertVerificationError as error:
+            raise UmbraError(
+                "unauthenticated", f"the certificate of {self._address} is not trusted: {error}"
+            ) from error
+        except (OSError, HTTPException) as error:
+            self.close()
+            raise UmbraError("unavailable", f"server {self._address}: {error!r}") from error
+        finally:
+            if is_reusable:
+                self._idle_connections.append(connection)
+            else:
+                connection.close()
+
+    def close(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle_connections.pop().close()
+
+
+def parse_error(response: HTTPResponse) -> UmbraError:
+    body = response.read(MAX_MESSAGE_BYTES)
+    with suppress(ValueError, KeyError, TypeError):
+        error = json.loads(body)
+        return UmbraError(error["code"], error.get("message", ""))
+    code = "unavailable" if response.status >= HTTPStatus.BAD_GATEWAY else "unknown"
+    return UmbraError(code, f"HTTP status {response.status}: {body[:200].decode(errors='replace')}")
+
+
+def read_exactly(response: HTTPResponse, byte_count: int) -> bytes:
+    data = response.read(byte_count)
+    if len(data) < byte_count:
+        raise IncompleteRead(data, byte_count - len(data))
+    return data
+
+
+def encode_message(message: Message) -> bytes:
+    return json.dumps(message, allow_nan=False).encode()
+
+
+class Transport:
+    """Calls whichever server answers. It is safe to share between threads."""
+
+    def __init__(self, endpoints: Sequence[str], ca_file: Path, token: str, retry_timeout: float) -> None:
+        if not endpoints:
+            raise ValueError("endpoints is empty, expected the URL of each server")
+        tls_context = ssl.create_default_context(cadata=ca_file.read_text(encoding="utf-8-sig"))
+        tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
+        self._servers = [Server(endpoint, tls_context) for endpoint in endpoints]
+        self._preferred_index = 0
+        self._authorization = f"Bearer {token.strip()}"
+        self._retry_timeout = retry_timeout
+
+    def close(self) -> None:
+        for server in self._servers:
+            server.close()
+
+    def call(self, method: str, request: Message, silence_timeout: float = 2) -> Message:
+        """Return the response of a unary method."""
+        headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
+        body = encode_message(request)
+
+        def attempt(server: Server, timeout: float) -> Iterator[Message]:
+            with server.post(method, headers, body, timeout) as response:
+                content = response.read()
+            yield json.loads(content)
+
+        (message,) = self._retry(attempt, silence_timeout)
+        return message
+
+    def stream(
+        self, method: str, get_request: Callable[[], Message], silence_timeout: float
+    ) -> Generator[Message, None, None]:
+        """Yield the responses of a streaming method. After a break, get_request says where to resume."""
+        headers = {"Authorization": self._authorization, "Content-Type": "application/connect+json"}
+
+        def attempt(server: Server, timeout: float) -> Iterator[Message]:
+            body = encode_message(get_request())
+            with server.post(method, headers, ENVELOPE_HEADER.pack(0, len(body)) + body, timeout) as response:
+                while True:
+                    flags, length = ENVELOPE_HEADER.unpack(read_exactly(response, ENVELOPE_HEADER.size))
+                    if length > MAX_MESSAGE_BYTES:
+                        raise UmbraError("internal", f"a message has {length} bytes, above {MAX_MESSAGE_BYTES}")
+                    message = json.loads(read_exactly(response, length))
+                    if flags & END_OF_STREAM_FLAG:
+                        response.read()
+                        break
+                    yield message
+            if error := message.get("error"):
+                raise UmbraError(error.get("code", "unknown"), error.get("message", ""))
+
+        return self._retry(attempt, silence_timeout)
+
+    def _retry(
+        self, attempt: Callable[[Server, float], Iterator[Message]], silence_timeout: float
+    ) -> Generator[Message, None, None]:
+        """Repeat attempt on the next server until it completes, or yields nothing for the retry timeout.
+
+        Once every server has failed, it backs off and doubles the silence timeout, so that a slow call completes.
+        """
+        progress_time, failure_count = time.monotonic(), 0
+        while True:
+            index, round_count = self._preferred_index, min(failure_count // len(self._servers), 10)
+            timeout = min(silence_timeout * 2**round_count, max(silence_timeout, self._retry_timeout))
+            try:
+                for message in attempt(self._servers[index], timeout):
+                    yield message
+                    progress_time, failure_count = time.monotonic(), 0
+                return
+            except UmbraError as error:
+                if not error.is_retryable:
+                    raise
+                self._preferred_index = (index + 1) % len(self._servers)
+                failure_count += 1
+                if failure_count >= len(self._servers) and time.monotonic() - progress_time > self._retry_timeout:
+                    raise
+                if failure_count % len(self._servers) == 0 or error.code == "resource_exhausted":
+                    time.sleep(random.uniform(0, min(MAX_BACKOFF_SECONDS, 0.05 * 2**round_count)))
