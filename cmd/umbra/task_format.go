@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -103,8 +104,8 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 		rows.addField("Change", describeChange(change))
 	}
 	if window := decision.GetWindow(); window.GetStart() != nil {
-		rows.addField("Start", formatTimeFrom(window.Start, now))
-		rows.addField("Finish", formatTimeFrom(window.End, now))
+		rows.addField("Planned start", formatTimeFrom(window.Start, now))
+		rows.addField("Planned end", formatTimeFrom(window.End, now))
 		if window.Reserved {
 			rows.addField("Window", strings.TrimSuffix("reserved on "+decision.Cell, " on "))
 		} else {
@@ -182,7 +183,11 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		rows.addField("Labels", formatLabels(spec.Labels))
 		rows.addField("Deadline", formatTimeFrom(spec.Deadline, now))
 	}
-	addDecisionFields(rows, task.Decision, now)
+	decision := proto.CloneOf(task.Decision)
+	if decision != nil && client.IsFinished(task.State) {
+		decision.Window = nil // It is only what was planned.
+	}
+	addDecisionFields(rows, decision, now)
 	if move := task.Move; move != nil && move.TargetCell != "" {
 		rows.addField("Move", fmt.Sprintf("to %s, begun %s", move.TargetCell, formatDistance(move.StartedAt, now)))
 	} else if move != nil {
@@ -194,7 +199,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	if count := task.Checkpoint.GetOutputCount(); count > 0 {
 		rows.addField("Outputs", fmt.Sprint(count, " committed"))
 	}
-	if task.EnergyWattHours > 0 || task.TransferredBytes > 0 {
+	if task.EnergyWattHours >= 0.001 || task.TransferredBytes > 0 {
 		rows.addField("Usage", fmt.Sprintf("%s, %s transferred, %s",
 			units.FormatWattHours(task.EnergyWattHours), units.FormatBytes(task.TransferredBytes), formatCount(int(task.MoveCount), "move")))
 	}

@@ -22,6 +22,8 @@ const (
 	minPublishTimeout = time.Second
 	maxPublishTimeout = 4 * time.Second
 	publishRetryDelay = 50 * time.Millisecond
+	// riseDelay covers the latency of a timer and a sensor reading on a busy machine.
+	riseDelay = 200 * time.Millisecond
 )
 
 // publication is the state of some cells at one time. One that fails is not
@@ -99,7 +101,9 @@ func (s *Simulator) publish(ctx context.Context, timeout time.Duration) (isTimeo
 func (s *Simulator) takePublication() publication {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, cellCount := time.Now(), min(len(s.publishQueue), maxPublicationCells)
+	now := time.Now()
+	s.advance(now)
+	cellCount := min(len(s.publishQueue), maxPublicationCells)
 	s.sequence++
 	taken := publication{
 		request:     &umbrav1.PublishTelemetryRequest{Incarnation: s.incarnation, Sequence: s.sequence, ValidUntil: timestamppb.New(now.Add(s.config.Validity))},
@@ -111,13 +115,34 @@ func (s *Simulator) takePublication() publication {
 	var forecast []scenario.Step
 	for i, cellIndex := range taken.cellIndexes {
 		if i == 0 || !s.model.HaveEqualLimits(cellIndex, taken.cellIndexes[i-1]) {
-			forecast = s.model.GetForecast(cellIndex, now.Sub(s.startTime))
+			forecast = delayRises(s.model.GetForecast(cellIndex, now.Sub(s.startTime)))
 		}
 		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, forecast))
 		taken.changeTimes = append(taken.changeTimes, s.cells[cellIndex].changeTime)
 		s.cells[cellIndex].changeTime = time.Time{}
 	}
 	return taken
+}
+
+// delayRises starts each increase of a limit riseDelay later, so that the
+// ledger never counts on a limit before the cell has sensed it.
+func delayRises(forecast []scenario.Step) []scenario.Step {
+	delayed := forecast[:1:1]
+	for i, step := range forecast[1:] {
+		previous := delayed[len(delayed)-1].Limits
+		lower := getLowerLimits(previous, step.Limits)
+		if lower != previous {
+			delayed = append(delayed, scenario.Step{Start: step.Start, Limits: lower})
+		}
+		if step.Start += riseDelay; lower != step.Limits && (i+2 == len(forecast) || step.Start < forecast[i+2].Start) {
+			delayed = append(delayed, step)
+		}
+	}
+	return delayed
+}
+
+func getLowerLimits(a, b scenario.Limits) scenario.Limits {
+	return scenario.Limits{PowerMilliwatts: min(a.PowerMilliwatts, b.PowerMilliwatts), HeatMilliwatts: min(a.HeatMilliwatts, b.HeatMilliwatts)}
 }
 
 func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbrav1.CellTelemetry {
@@ -131,6 +156,9 @@ func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbra
 	}
 	for i, step := range forecast {
 		limits := cell.thermal.derate(step.Limits)
+		if i == 0 {
+			limits = getLowerLimits(limits, cell.limits) // A ramp has risen since the last sample.
+		}
 		powerWatts, heatWatts := float64(limits.PowerMilliwatts)/1000, float64(limits.HeatMilliwatts)/1000
 		telemetry.RatedPowerWatts, telemetry.RatedHeatWatts = max(telemetry.RatedPowerWatts, powerWatts), max(telemetry.RatedHeatWatts, heatWatts)
 		if i == 0 {

@@ -237,6 +237,19 @@ func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {
 			}
 			s.recordSample(cell, now)
 		}
-		platform.wakeTime = min(platform.wakeTime, cell.forecastTime, s.model.GetNextChangeTime(cellIndex, elapsed, rampInterval))
+		platform.wakeTime = min(platform.wakeTime, cell.forecastTime)
+		if cellIndex%cellCount == 0 || !s.model.HaveEqualLimits(cellIndex, cellIndex-1) {
+			platform.wakeTime = min(platform.wakeTime, s.getNextSampleTime(cellIndex, elapsed))
+		}
 	}
+}
+
+// getNextSampleTime includes the start of each forecast step, so that the
+// sensed limit of a rising ramp is not below the forecast one.
+func (s *Simulator) getNextSampleTime(cellIndex int, elapsed time.Duration) time.Duration {
+	next := s.model.GetNextChangeTime(cellIndex, elapsed, rampInterval)
+	if forecast := s.model.GetForecast(cellIndex, elapsed); len(forecast) > 1 {
+		next = min(next, forecast[1].Start)
+	}
+	return next
 }

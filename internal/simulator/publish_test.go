@@ -1,0 +1,51 @@
+package simulator
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/google/go-cmp/cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+func TestDelayRisesKeepsCutsOnTime(t *testing.T) {
+	newStep := func(startMilliseconds, power, heat int64) scenario.Step {
+		return scenario.Step{Start: time.Duration(startMilliseconds) * time.Millisecond, Limits: scenario.Limits{PowerMilliwatts: power, HeatMilliwatts: heat}}
+	}
+	forecast := []scenario.Step{newStep(0, 5, 5), newStep(1000, 9, 3), newStep(2000, 12, 3), newStep(2100, 4, 3), newStep(3000, 4, 8)}
+	expected := []scenario.Step{newStep(0, 5, 5), newStep(1000, 5, 3), newStep(1200, 9, 3), newStep(2100, 4, 3), newStep(3200, 4, 8)}
+	if diff := cmp.Diff(expected, delayRises(forecast)); diff != "" {
+		t.Errorf("steps (-expected +actual):\n%s", diff)
+	}
+}
+
+// The test advances the simulator by hand, each time almost riseDelay late.
+func TestPublishedForecastNeverExceedsTheSensedLimit(t *testing.T) {
+	fleet := scenario.NewFleet(1, 1)
+	fleet.Orbits = &scenario.Orbits{TimeScale: 20}
+	s, err := New(Config{Fleet: fleet, DataDirectory: t.TempDir(), AuthorizeOperator: func(context.Context) error { return nil }})
+	requireNoError(t, err)
+	for _, change := range [][3]float64{{1, 0.3, 0}, {3, 1, 4.3}, {20, 0.5, 7}, {40, 1, 0}} {
+		requireNoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{
+			Header: scenario.Header{At: 3600 + change[0]}, Targets: []string{"p0"}, PowerFactor: &change[1], RampSeconds: change[2], NoticeSeconds: 100,
+		}}))
+	}
+	const lateness = riseDelay - time.Millisecond
+	now := s.startTime.Add(time.Hour)
+	wakeTime := s.advance(now)
+	published := delayRises(s.model.GetForecast(0, time.Hour))
+
+	for ; now.Before(s.startTime.Add(time.Hour + 10*time.Minute)); now = now.Add(10 * time.Millisecond) {
+		if now.Sub(wakeTime) >= lateness-10*time.Millisecond {
+			wakeTime = s.advance(now)
+		}
+		for len(published) > 1 && published[1].Start <= now.Sub(s.startTime) {
+			published = published[1:]
+		}
+		if sensed := s.cells[0].limits; published[0].PowerMilliwatts > sensed.PowerMilliwatts {
+			t.Fatalf("at %v the forecast is %v, above the sensed %v", now.Sub(s.startTime), published[0], sensed)
+		}
+	}
+}
