@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -197,7 +199,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		MinPowerWatts:      toWatts(spec.MinPower),
 		HeatWatts:          new(toWatts(spec.Heat)),
 		Duration:           toDuration(spec.Duration),
-		Deadline:           ToTimestamp(spec.Deadline),
+		Deadline:           timestamppb.New(time.UnixMilli(spec.Deadline)),
 		Priority:           spec.Priority,
 		StateBytes:         spec.StateBytes,
 		CheckpointInterval: toDuration(spec.CheckpointInterval),

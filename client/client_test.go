@@ -1,0 +1,209 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+// fakeServer answers with the functions that a test sets.
+type fakeServer struct {
+	umbrav1.UnimplementedTaskServiceServer
+	address    string
+	callCount  atomic.Int64
+	getTask    func(context.Context) (*umbrav1.Task, error)
+	submitTask func(*umbrav1.SubmitTaskRequest) error
+	watch      func(cursor string, send func(revision uint64, state umbrav1.TaskState)) error
+}
+
+func (s *fakeServer) GetTask(ctx context.Context, _ *umbrav1.GetTaskRequest) (*umbrav1.GetTaskResponse, error) {
+	s.callCount.Add(1)
+	task, err := s.getTask(ctx)
+	return &umbrav1.GetTaskResponse{Task: task}, err
+}
+
+func (s *fakeServer) SubmitTasks(stream umbrav1.TaskService_SubmitTasksServer) error {
+	batch, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	response := &umbrav1.SubmitTasksResponse{}
+	for _, request := range batch.Requests {
+		result := &umbrav1.SubmitResult{ErrorCode: uint32(status.Code(s.submitTask(request)))}
+		if result.ErrorCode == 0 {
+			result.Task = &umbrav1.Task{RequestId: request.RequestId}
+		}
+		response.Results = append(response.Results, result)
+	}
+	return stream.Send(response)
+}
+
+func (s *fakeServer) WatchTasks(request *umbrav1.WatchTasksRequest, stream umbrav1.TaskService_WatchTasksServer) error {
+	return s.watch(request.Cursor, func(revision uint64, state umbrav1.TaskState) {
+		commit := &umbrav1.Commit{Tasks: []*umbrav1.Task{{Revision: revision, State: state}}}
+		_ = stream.Send(&umbrav1.WatchTasksResponse{Cursor: fmt.Sprint(revision), Commits: []*umbrav1.Commit{commit}})
+	})
+}
+
+// connectTo returns a client without a token that prefers the first of servers.
+func connectTo(t *testing.T, servers ...*fakeServer) *Client {
+	config := &Config{}
+	for _, fake := range servers {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		server := grpc.NewServer()
+		umbrav1.RegisterTaskServiceServer(server, fake)
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		fake.address = listener.Addr().String()
+		config.Endpoints = append(config.Endpoints, fake.address)
+	}
+	c, err := New(config, Options{TLS: &tls.Config{}, DialOptions: []grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	c.pool.preferred.Store(c.pool.endpoints[0])
+	return c
+}
+
+func answerWith(err error) *fakeServer {
+	return &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) { return &umbrav1.Task{}, err }}
+}
+
+func callGetTask(ctx context.Context, c *Client) error {
+	_, err := c.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{})
+	return err
+}
+
+func TestCallLeavesAFailedServerForGood(t *testing.T) {
+	for name, failing := range map[string]*fakeServer{
+		"unavailable": answerWith(status.Error(codes.Unavailable, "no quorum")),
+		"silent": {getTask: func(ctx context.Context) (*umbrav1.Task, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}},
+	} {
+		c := connectTo(t, failing, answerWith(nil))
+		if err := callGetTask(t.Context(), c); err != nil || c.pool.preferred.Load() != c.pool.endpoints[1] {
+			t.Errorf("%s: error = %v, preferred server = %s, expected the other one", name, err, c.pool.preferred.Load().address)
+		}
+	}
+}
+
+func TestCallThatIsSlowEverywhereCompletes(t *testing.T) {
+	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) {
+		time.Sleep(initialSilenceTimeout * 3 / 2)
+		return &umbrav1.Task{}, nil
+	}})
+	if err := callGetTask(t.Context(), c); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestFinalErrorIsNotRetried(t *testing.T) {
+	refusing := answerWith(status.Error(codes.NotFound, "no such task"))
+	if err := callGetTask(t.Context(), connectTo(t, refusing)); status.Code(err) != codes.NotFound {
+		t.Errorf("error = %v, expected NotFound", err)
+	}
+}
+
+func TestOverloadBacksOffAndIsReported(t *testing.T) {
+	overloaded := answerWith(status.Error(codes.ResourceExhausted, "overloaded"))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	err := callGetTask(ctx, connectTo(t, overloaded))
+	if count := overloaded.callCount.Load(); !IsRetryable(err) || count < 2 || count > 30 {
+		t.Errorf("error = %v after %d attempts, expected a retryable error after 2 to 30", err, count)
+	}
+}
+
+func TestLeaderHintIsFollowedUnlessTheLeaderJustFailed(t *testing.T) {
+	leader := answerWith(nil)
+	c := connectTo(t, &fakeServer{getTask: func(ctx context.Context) (*umbrav1.Task, error) {
+		return &umbrav1.Task{}, grpc.SetTrailer(ctx, metadata.Pairs(LeaderTrailer, leader.address))
+	}}, leader)
+	if err := callGetTask(t.Context(), c); err != nil || c.pool.preferred.Load().address != leader.address {
+		t.Fatalf("error = %v, preferred server = %s, expected the leader", err, c.pool.preferred.Load().address)
+	}
+	c.pool.recordFailure(c.pool.endpoints[1])
+	if c.pool.preferLeader(leader.address); c.pool.preferred.Load().address == leader.address {
+		t.Error("the client returned to a leader that had just failed")
+	}
+}
+
+func TestSubmitManyRetriesOnlyRetryableResults(t *testing.T) {
+	var seen sync.Map
+	c := connectTo(t, &fakeServer{submitTask: func(request *umbrav1.SubmitTaskRequest) error {
+		if _, isRetry := seen.LoadOrStore(request.RequestId, true); !isRetry && strings.HasSuffix(request.RequestId, "3") {
+			return status.Error(codes.ResourceExhausted, "")
+		} else if strings.HasSuffix(request.RequestId, "7") {
+			return status.Error(codes.AlreadyExists, "")
+		}
+		return nil
+	}})
+	var requests []*umbrav1.SubmitTaskRequest
+	for index := range 1000 {
+		requests = append(requests, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index)})
+	}
+	results, err := c.SubmitMany(t.Context(), requests)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for index, result := range results {
+		if index%10 == 7 && status.Code(result.Err) != codes.AlreadyExists || index%10 != 7 && result.Task.GetRequestId() != strconv.Itoa(index) {
+			t.Fatalf("results[%d] = %+v", index, result)
+		}
+	}
+}
+
+func TestWaitShowsRevisionsInOrderAcrossBrokenAndExpiredWatches(t *testing.T) {
+	const running, succeeded = umbrav1.TaskState_TASK_STATE_RUNNING, umbrav1.TaskState_TASK_STATE_SUCCEEDED
+	var present atomic.Uint64
+	present.Store(2)
+	c := connectTo(t, &fakeServer{
+		getTask: func(context.Context) (*umbrav1.Task, error) {
+			return &umbrav1.Task{Revision: present.Load(), State: running}, nil
+		},
+		watch: func(cursor string, send func(uint64, umbrav1.TaskState)) error {
+			switch {
+			case cursor == "" && present.Load() == 2:
+				send(1, running)
+				send(2, running)
+				send(3, running)
+				return status.Error(codes.Unavailable, "stopping")
+			case cursor == "3":
+				present.Store(6)
+				return status.Error(codes.OutOfRange, "expired")
+			case cursor == "":
+				send(5, running)
+				send(7, succeeded)
+				return nil
+			}
+			return status.Errorf(codes.Internal, "unexpected cursor %q", cursor)
+		},
+	})
+	var revisions []uint64
+	task, err := c.Wait(t.Context(), "", "job", func(task *umbrav1.Task) { revisions = append(revisions, task.Revision) })
+	if expected := []uint64{2, 3, 6, 7}; err != nil || task.State != succeeded || !slices.Equal(revisions, expected) {
+		t.Errorf("revisions = %v, error = %v, expected %v", revisions, err, expected)
+	}
+}
