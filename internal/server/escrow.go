@@ -144,7 +144,7 @@ func divideAmount(total int64, held, waiting []int64) []int64 {
 func computeShares(total *ledgerpb.Quota, accounts []account, isRaising bool) []*ledgerpb.Quota {
 	shares := make([]*ledgerpb.Quota, len(accounts))
 	for shard := range shares {
-		shares[shard] = &ledgerpb.Quota{Tenant: total.Tenant, Weight: total.Weight}
+		shares[shard] = &ledgerpb.Quota{Tenant: total.Tenant, Weight: total.Weight, Total: total}
 	}
 	for index, limit := range listDimensions(total) {
 		if *limit == 0 {
@@ -219,7 +219,9 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 		return err
 	}
 	var commands []*ledgerpb.Command
-	for _, share := range totals {
+	for _, total := range totals {
+		share := proto.CloneOf(total)
+		share.Total = total
 		for _, dimension := range listDimensions(share) {
 			*dimension = min(*dimension, 1)
 		}

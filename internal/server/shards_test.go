@@ -1,0 +1,197 @@
+package server
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"pgregory.net/rapid"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+// findRequestID returns a request ID of testTenant whose home is shard.
+func (c *testCluster) findRequestID(shard uint32) string {
+	current := requireValue(directory.Load(c.nodes["s0"].config.CredentialsDirectory))
+	for index := 0; ; index++ {
+		if requestID := fmt.Sprintf("task-%d", index); current.FindHomeShard(testTenant, requestID) == shard {
+			return requestID
+		}
+	}
+}
+
+func TestEveryTaskCallFollowsThePointer(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1"}}), t.Context()
+	c.publishCells("p0", "p1")
+	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
+	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
+	requireValue(watch.Recv())
+	requestID := c.findRequestID(0)
+	for range 2 {
+		if task := requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || task.Revision != 1 {
+			t.Fatalf("task = %v, expected revision 1, waiting for approval under shard 0's policy", task)
+		}
+	}
+	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, newTestSpec(1000, "p0"))))
+	requireValue(c.tenant.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{RequestId: requestID}))
+	for range 2 {
+		requireValue(c.operator.Tasks.ApproveTask(ctx, &umbrav1.ApproveTaskRequest{Tenant: testTenant, RequestId: requestID, Approved: true}))
+	}
+	requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
+	final := requireValue(c.tenant.Wait(ctx, "", requestID, nil))
+	decisions := requireValue(c.tenant.Tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{RequestId: requestID})).Decisions
+	if listed := collectAll(c.tenant.ListTasks(ctx, nil)); final.State != umbrav1.TaskState_TASK_STATE_CANCELLED || len(decisions) < 2 || len(listed) != 1 {
+		t.Errorf("task = %v, with %d decisions and %d listings, expected it cancelled, decided twice and listed once", final, len(decisions), len(listed))
+	}
+	for revision := uint64(0); revision < final.Revision; {
+		for _, commit := range requireValue(watch.Recv()).Commits {
+			if revision++; commit.Shard != 1 || commit.Tasks[0].Revision != revision {
+				t.Fatalf("commit = %v, expected revision %d on shard 1", commit, revision)
+			}
+		}
+	}
+	var actions []string
+	for _, entry := range collectAll(c.operator.ListAuditEntries(ctx, nil)) {
+		actions = append(actions, entry.Action)
+	}
+	if expected := []string{"UpdatePolicy", "ApproveTask"}; !slices.Equal(actions, expected) {
+		t.Errorf("audited actions = %v, expected %v", actions, expected)
+	}
+}
+
+func TestListingsAreCompleteAtEveryPageSize(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 3}), t.Context()
+	c.publishCells("p0", "p1", "p2", "p3", "p4", "p5", "p6")
+	var requests []*umbrav1.SubmitTaskRequest
+	expectedCounts := map[string]int64{}
+	for index := range 60 {
+		tenant := fmt.Sprintf("tenant-%d", index*index%23)
+		requests = append(requests, &umbrav1.SubmitTaskRequest{Tenant: tenant, RequestId: fmt.Sprint(index), Spec: newTestSpec(1e6)})
+		expectedCounts[tenant]++
+	}
+	requireValue(c.operator.SubmitMany(ctx, requests))
+	for _, pageSize := range []int32{1, 2, 5, 100} {
+		var cells, tenants, tasks []string
+		counts := map[string]int64{}
+		readEveryPage(func(token string) string {
+			page := requireValue(c.operator.Fleet.ListCells(ctx, &umbrav1.ListCellsRequest{PageSize: pageSize, PageToken: token}))
+			for _, cell := range page.Cells {
+				cells = append(cells, cell.Name)
+			}
+			return page.NextPageToken
+		})
+		readEveryPage(func(token string) string {
+			page := requireValue(c.operator.Tenants.ListUsage(ctx, &umbrav1.ListUsageRequest{PageSize: pageSize, PageToken: token}))
+			for _, usage := range page.Usage {
+				tenants, counts[usage.Tenant] = append(tenants, usage.Tenant), usage.RejectedTasks
+			}
+			return page.NextPageToken
+		})
+		readEveryPage(func(token string) string {
+			page := requireValue(c.operator.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{PageSize: pageSize, PageToken: token}))
+			for _, task := range page.Tasks {
+				tasks = append(tasks, task.RequestId)
+			}
+			return page.NextPageToken
+		})
+		if len(cells) != 14 || !slices.IsSorted(cells) || !slices.IsSorted(tenants) || !maps.Equal(counts, expectedCounts) {
+			t.Errorf("page size %d: cells = %v, usage = %v, expected 14 sorted cells and %v", pageSize, cells, counts, expectedCounts)
+		}
+		if slices.Sort(tasks); len(tasks) != 60 || len(slices.Compact(tasks)) != 60 {
+			t.Errorf("page size %d: tasks = %v, expected each of 60 once", pageSize, tasks)
+		}
+	}
+	requireCode(t, codes.InvalidArgument, getError(c.operator.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{PageToken: "?"})))
+}
+
+func readEveryPage(readPage func(token string) (nextToken string)) {
+	for token := readPage(""); token != ""; {
+		token = readPage(token)
+	}
+}
+
+func TestShardServesWhileShardZeroIsDown(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1"}}), t.Context()
+	c.publishCells("p0", "p1")
+	c.killServer("s0")
+	c.killServer("s1")
+	c.startServer("s1")
+	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10)))
+	c.publishCells("p1")
+	requireValue(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
+	_, err := umbrav1.NewTaskServiceClient(c.operator.Connection(1)).SubmitTask(ctx,
+		&umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: c.findRequestID(0), Spec: newTestSpec(10)}, client.NewTokenOption(c.config.OperatorToken))
+	requireCode(t, codes.Unavailable, err)
+}
+
+func TestClusterGrowsByAShardWhileServing(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	c.publishCells("p0")
+	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
+	stopAndCheck := c.startLoad()
+	watchedShards := make(chan uint32)
+	go func() {
+		defer close(watchedShards)
+		for response := range c.tenant.Watch(ctx, &umbrav1.WatchTasksRequest{Filter: &umbrav1.TaskFilter{RequestIds: []string{"pinned"}}}) {
+			for _, commit := range response.GetCommits() {
+				watchedShards <- commit.Shard
+				return
+			}
+		}
+	}()
+	c.joinServer("s1")
+	c.joinServer("s2")
+	for range 2 {
+		requireValue(c.operator.Cluster.AddShard(ctx, &umbrav1.AddShardRequest{Shard: 1, Servers: []string{"s1", "s0"}}))
+	}
+	c.publishCells("p1")
+	requireCode(t, codes.AlreadyExists, getError(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p1", Shard: new(uint32(0))})))
+	if task := requireValue(c.tenant.Submit(ctx, "pinned", newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || <-watchedShards != 1 {
+		t.Errorf("task = %v, expected the new shard to decide it under the policy, and the earlier watch to show it", task)
+	}
+
+	requireCode(t, codes.OK, c.operator.SetReplicas(ctx, 1, []string{"s2"}))
+	clustertest.WaitUntil(t, "the old replicas are deleted", func() bool {
+		return c.nodes["s0"].server.router.Replica(1) == nil && c.nodes["s1"].server.router.Replica(1) == nil
+	})
+	requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "pinned"}))
+	stopAndCheck()
+}
+
+// Tasks may take any of a shard's share between the two steps, and each step may reach only some shards.
+func TestEscrowNeverPromisesMoreThanTheTotal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		total := &ledgerpb.Quota{RunningPower: rapid.Int64Range(1, 10_000).Draw(t, "total")}
+		accounts := make([]account, rapid.IntRange(2, 6).Draw(t, "shard count"))
+		for shard := range accounts {
+			accounts[shard] = account{share: &ledgerpb.Quota{RunningPower: 1}, held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
+		}
+		for step := range 12 {
+			var promised int64
+			for shard, share := range computeShares(total, accounts, step%2 == 1) {
+				account := &accounts[shard]
+				if rapid.Bool().Draw(t, "applied") {
+					account.share = share
+				}
+				account.held.RunningPower = rapid.Int64Range(0, max(account.held.RunningPower, account.share.RunningPower)).Draw(t, "held")
+				account.waiting.RunningPower = rapid.Int64Range(0, 5000).Draw(t, "waiting")
+				promised += max(account.share.RunningPower, account.held.RunningPower)
+			}
+			// Each shard's share is at least 1 mW.
+			if promised > total.RunningPower+int64(len(accounts)) {
+				t.Fatalf("shards may hold %d, and the total is %d", promised, total.RunningPower)
+			}
+		}
+	})
+}
