@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -77,7 +78,7 @@ func completeInput(ctx context.Context, inputs agentpb.InputServiceClient, reque
 		if err != nil {
 			return fmt.Errorf("at offset %d of %d: %w", offset, sizeBytes, err)
 		}
-		if err := limiter.Wait(ctx, checkpoint.Priority(core.PurposeFetch), len(response.Data)); err != nil {
+		if err := limiter.Wait(ctx, peer.ComputePriority(core.PurposeFetch, 0), len(response.Data)); err != nil {
 			return err
 		}
 		if _, err := file.Write(response.Data); err != nil {

@@ -29,6 +29,9 @@ type CaptureRequest struct {
 	Metadata      []byte
 	// MaxBytes, if positive, bounds the data of both trees together.
 	MaxBytes int64
+	// OnRead, if set, is called once the directories have been read and may change
+	// again, which is before the version is synced and verified.
+	OnRead func()
 }
 
 // Capture stores the request's directories as a verified version, writing only
@@ -88,6 +91,9 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		if manifests[kind], err = tree.captureFiles(ctx); err != nil {
 			return Snapshot{}, err
 		}
+	}
+	if request.OnRead != nil {
+		request.OnRead()
 	}
 	captured, err := newRecord(request.Object, request.Version, request.Metadata, manifests)
 	if err != nil {

@@ -148,7 +148,7 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 // the replicas in the same order, so the parts meet on one cell.
 func (s *Server) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
 	request := checkpoint.UploadRequest{
-		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: relayPriority,
+		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: getRelayPriority(),
 		Size: object.ReservedBytes, Offset: offset, Data: data,
 	}
 	if _, err := hex.Decode(request.SHA256[:], []byte(object.Digest)); err != nil {

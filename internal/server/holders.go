@@ -21,12 +21,11 @@ import (
 // A server stores no artifact, output or log. It relays them from and to the
 // cells that the ledger names, so any server can continue any transfer.
 
-const (
-	// relayPriority ranks a client's transfer with repairs on a cell's link.
-	relayPriority = checkpoint.Priority(core.PurposeFetch)
-	// A running job may replace its version between the query and the connection.
-	maxOpenAttempts = 5
-)
+// A running job may replace its version between the query and the connection.
+const maxOpenAttempts = 5
+
+// getRelayPriority ranks a client's transfer with repairs on a cell's link.
+func getRelayPriority() checkpoint.Priority { return peer.ComputePriority(core.PurposeFetch, 0) }
 
 // storedObject is an object with the records of its replicas' cells.
 type storedObject struct {
@@ -94,7 +93,7 @@ func (s *Server) openResult(ctx context.Context, find func() (*storedObject, err
 		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
 		errs := []error{errors.New("no cell serves a verified copy")}
 		for _, holder := range holders {
-			tree, err := s.newTransport().OpenResult(ctx, holder, checkpoint.ObjectID(object.Id), version, relayPriority)
+			tree, err := s.newTransport().OpenResult(ctx, holder, checkpoint.ObjectID(object.Id), version, getRelayPriority())
 			if err == nil {
 				return tree, nil
 			}

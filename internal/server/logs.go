@@ -93,7 +93,7 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 }
 
 func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object *storedObject) error {
-	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(task.Cell), checkpoint.ObjectID(task.Id), relayPriority)
+	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(task.Cell), checkpoint.ObjectID(task.Id), getRelayPriority())
 	if err != nil {
 		return err
 	}

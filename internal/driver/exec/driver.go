@@ -3,7 +3,6 @@
 package exec
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +19,7 @@ import (
 )
 
 const (
-	// These limits apply to a spec that declares none.
-	defaultStateBytes  = 64 << 20
-	defaultMemoryBytes = 1 << 30
+	probeLimitBytes = 64 << 20
 
 	sandboxInputDirectory = "/umbra/inputs"
 	sandboxSocketPath     = "/umbra/job.sock"
@@ -54,7 +51,7 @@ func probeSandbox(config Config) error {
 	defer os.Remove(directory)
 	probe, err := sandbox.Start(context.Background(), sandbox.Spec{
 		Command: []string{"/bin/true"}, StateDirectory: directory,
-		StorageBytes: defaultStateBytes, MemoryBytes: defaultMemoryBytes, AllowNetwork: config.AllowNetwork,
+		StorageBytes: probeLimitBytes, MemoryBytes: probeLimitBytes, AllowNetwork: config.AllowNetwork,
 	}, os.Stderr, os.Stderr)
 	if err != nil {
 		return err
@@ -101,8 +98,8 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 			sandboxInputDirectory: job.InputDirectory,
 			sandboxSocketPath:     filepath.Join(job.ScratchDirectory, socketName),
 		},
-		StorageBytes: cmp.Or(spec.StateBytes, defaultStateBytes),
-		MemoryBytes:  cmp.Or(spec.MemoryBytes, defaultMemoryBytes),
+		StorageBytes: spec.StateBytes,
+		MemoryBytes:  spec.MemoryBytes,
 		AllowNetwork: d.config.AllowNetwork,
 	}
 }

@@ -128,7 +128,10 @@ func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *
 	if err != nil {
 		t.Skip(err)
 	}
-	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}, Env: map[string]string{"GREETING": "hello"}}}
+	spec := &ledgerpb.Spec{
+		StateBytes: 64 << 20, MemoryBytes: 1 << 30,
+		Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}, Env: map[string]string{"GREETING": "hello"}},
+	}
 	for _, option := range options {
 		option(spec)
 	}

@@ -1,0 +1,12 @@
+package peer
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+)
+
+// ComputePriority orders transfers by purpose, and then by move attempt.
+func ComputePriority(purpose core.Purpose, moveAttempt uint64) checkpoint.Priority {
+	const attemptBits = 56
+	return checkpoint.Priority(uint64(purpose)<<attemptBits | moveAttempt&(1<<attemptBits-1))
+}
