@@ -45,7 +45,7 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		return nil
 	}
 	isNewVersion := CompareVersions(object.Content, old.GetContent()) > 0
-	if isNewVersion && !s.HasRequiredCopies(object.Replicas, findSourceCell(change, object.Id)) {
+	if isNewVersion && !s.IsReconciling() && !s.HasRequiredCopies(object.Replicas, findSourceCell(change, object.Id)) {
 		return fmt.Errorf("object %d: acknowledge sequence=%d: %w", object.Id, object.Content.Sequence, ErrInsufficientCopies)
 	}
 	for _, replica := range old.GetReplicas() {
@@ -56,7 +56,7 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 	}
 	for _, replica := range object.Replicas {
 		cell := s.cells[replica.Cell]
-		if FindReplica(old, replica.Cell) == nil && cell.ReservedStorage > cell.Record.Agent.GetStorageBytes() {
+		if FindReplica(old, replica.Cell) == nil && !replica.Verified && cell.ReservedStorage > cell.Record.Agent.GetStorageBytes() {
 			return fmt.Errorf("cell %q: reserved storage=%d, limit=%d: %w",
 				replica.Cell, cell.ReservedStorage, cell.Record.Agent.GetStorageBytes(), ErrOvercommitted)
 		}

@@ -28,6 +28,9 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := checkEpoch(old, task); err != nil {
 		return err
 	}
+	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
+		return nil
+	}
 	return checkCheckpoint(transaction, old, task)
 }
 

@@ -19,6 +19,9 @@ func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration
 	if cell != nil {
 		record = copyCell(cell.Record)
 	}
+	if record.Agent == nil && c.state.IsReconciling() {
+		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+	}
 	if record.Platform != registration.Platform {
 		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q belongs to platform %q, not %q",
 			record.Name, record.Platform, registration.Platform)

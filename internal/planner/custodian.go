@@ -180,6 +180,8 @@ func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Resu
 		return c.drainCell(now, kind.Drain)
 	case *ledgerpb.Command_RetireCell:
 		return c.retireCell(now, kind.RetireCell)
+	case *ledgerpb.Command_FinishRestore:
+		return c.finishRestore(now, kind.FinishRestore)
 	case *ledgerpb.Command_Artifact:
 		return c.changeArtifact(now, kind.Artifact)
 	}
@@ -191,6 +193,8 @@ func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Resu
 		return c.handleMoveFailure(now, cellName, kind.MoveFailure)
 	case *ledgerpb.Report_Copy:
 		return c.recordCopy(now, cellName, kind.Copy)
+	case *ledgerpb.Report_Inventory:
+		return c.reconcileInventory(now, cellName, kind.Inventory)
 	case *ledgerpb.Report_ReplicaFailure:
 		return c.replaceFailedReplica(now, cellName, kind.ReplicaFailure)
 	}

@@ -92,11 +92,12 @@ func (c *custodian) repairObject(now int64, id uint64) {
 	transaction.Objects = []*ledgerpb.Object{object}
 	isWaiting := false
 	switch {
+	case c.state.IsReconciling():
 	case getExpiry(old) <= now:
 		object.Deleted = true
 	case c.isUnrecoverable(old, task):
 		failed := copyTask(task)
-		failed.Status, failed.FinishedAt, failed.Reservation, failed.Move = ledgerpb.Status_STATUS_FAILED, now, nil, nil
+		finishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
 		failed.Failure = "every copy of the last checkpoint was destroyed"
 		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
 	default:
@@ -110,7 +111,7 @@ func (c *custodian) repairObject(now int64, id uint64) {
 		dueTime = min(dueTime, now+repairRetryDelay)
 	}
 	if dueTime != Never {
-		c.repairs.schedule(id, max(dueTime, now+1))
+		c.repairs.schedule(id, max(dueTime, now+scanInterval))
 	}
 }
 

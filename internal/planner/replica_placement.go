@@ -36,11 +36,12 @@ func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 	}
 	name := cell.Record.Name
 	if object := c.state.Object(task.Id); object != nil {
-		isRestorable := task.Cell == name && ledger.IsStarted(task) || !ledger.HasData(object.Content) || c.hasConnectedHolder(object)
+		isRestorable := task.Cell == name && ledger.IsStarted(task) ||
+			!c.state.IsReconciling() && (!ledger.HasData(object.Content) || c.hasConnectedHolder(object))
 		return isRestorable && (ledger.FindReplica(object, name) != nil || hasStorage(cell, object.ReservedBytes))
 	}
 	byteCount := computeReservedBytes(task.Spec)
-	if !hasStorage(cell, byteCount) {
+	if !hasStorage(cell, byteCount) || c.state.IsReconciling() {
 		return false
 	}
 	// An unreachable cell will return or be fenced, so it does not hold up admission.

@@ -65,6 +65,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.agent.AgentService/":        roleAgent,
 	"/umbra.agent.InputService/":        roleAgent,
 	"/umbra.shard.PeerService/":         roleServer,
+	"/umbra.backup.SnapshotService/":    roleServer,
 	"/umbra.server.ControlService/":     roleServer,
 
 	"/grpc.health.v1.Health/":                    everyone,

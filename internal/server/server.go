@@ -28,6 +28,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
@@ -199,6 +200,8 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{Server: s})
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{Server: s})
 	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{Server: s})
+	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{Server: s})
+	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{Server: s})
 	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{Server: s})
 	serverpb.RegisterControlServiceServer(s.gateway, &controlService{Server: s})
 	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{Server: s})

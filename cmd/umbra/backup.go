@@ -1,0 +1,185 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/backup"
+	"github.com/kobalt-orbital/umbra/internal/server"
+)
+
+func init() { registerCommand(newBackupCommand) }
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "backup", Short: "Back up, verify and restore the ledger", Example: "  umbra backup create ledger.backup"}
+	addClientFlags(command)
+	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupReportCommand(), newBackupFinishCommand())
+	return command
+}
+
+func newBackupCreateCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "create FILE", Short: "Copy every shard into FILE while the cluster serves", Args: cobra.ExactArgs(1),
+		Long:    "Copy every shard into FILE, which is replaced only by a complete and verified backup.\nIt holds the cluster's signing keys, so protect it like a server's credentials.",
+		Example: "  umbra backup create ledger.backup",
+		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+			path := arguments[0]
+			partial, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+			if err != nil {
+				return err
+			}
+			defer os.Remove(partial.Name())
+			if err := errors.Join(downloadBackup(command, cluster, partial), partial.Sync(), partial.Close()); err != nil {
+				return err
+			}
+			summaries, err := verifyBackup(partial.Name())
+			if err != nil {
+				return err
+			}
+			if err := os.Rename(partial.Name(), path); err != nil {
+				return err
+			}
+			return printBackupSummaries(command, summaries)
+		}),
+	}
+}
+
+func downloadBackup(command *cobra.Command, cluster *connection, destination io.Writer) error {
+	stream, err := umbrav1.NewBackupServiceClient(cluster).CreateBackup(command.Context(), &umbrav1.CreateBackupRequest{})
+	for err == nil {
+		var response *umbrav1.CreateBackupResponse
+		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			_, err = destination.Write(response.Data)
+		}
+	}
+	return err
+}
+
+func newBackupVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "verify FILE", Short: "Check that a backup can be restored; needs no cluster", Args: cobra.ExactArgs(1),
+		Example: "  umbra backup verify ledger.backup",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			summaries, err := verifyBackup(arguments[0])
+			if err != nil {
+				return err
+			}
+			return printBackupSummaries(command, summaries)
+		},
+	}
+}
+
+func verifyBackup(path string) ([]backup.ShardSummary, error) {
+	file, err := backup.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return file.Verify()
+}
+
+func printBackupSummaries(command *cobra.Command, summaries []backup.ShardSummary) error {
+	return printResult(command, map[string]any{"shards": summaries}, func(rows *table) {
+		rows.addRow("SHARD", "LAST CHANGE", "CELLS", "UNFINISHED TASKS")
+		for _, summary := range summaries {
+			rows.addRow(summary.Shard, summary.LastChange.Format(time.RFC3339), summary.CellCount, summary.UnfinishedTaskCount)
+		}
+	})
+}
+
+func newBackupRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "restore FILE", Short: "Fill the empty data directory of a stopped server from a backup", Args: cobra.ExactArgs(1),
+		Long: `Stop every server and move its data directory aside. Run this on each server, and
+start them. Once "umbra backup report" shows an inventory from every cell, run
+"umbra backup finish". Changes since the backup are lost.`,
+		Example: "  umbra backup restore ledger.backup --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
+	}
+	var config server.Config
+	addServerDirectoryFlags(command, &config)
+	name := command.Flags().String("name", "", "also restore the lost credentials of the server with this `name`")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		file, err := backup.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
+		shards, err := server.RestoreBackup(command.Context(), config, file, *name)
+		if err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"restoredShards": shards}, func(rows *table) {
+			rows.addRow(fmt.Sprintf("Restored %s; this server gets any others from its peers. Start it.", formatCount(len(shards), "shard")))
+		})
+	}
+	return command
+}
+
+func newBackupReportCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "report", Short: "Show what the last restore or forced recovery has recovered and lost", Args: cobra.NoArgs,
+		Example: "  umbra backup report",
+		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+			response, err := umbrav1.NewBackupServiceClient(cluster).GetRestore(command.Context(), &umbrav1.GetRestoreRequest{})
+			if err != nil {
+				return err
+			}
+			return printResult(command, response, func(rows *table) { addRestoreRows(rows, response.Reports) })
+		}),
+	}
+}
+
+func newBackupFinishCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "finish", Short: "End a restore: resume jobs with state, and let cells delete unlisted data", Args: cobra.NoArgs,
+		Example: "  umbra backup finish",
+	}
+	request := &umbrav1.FinishRestoreRequest{}
+	command.Flags().BoolVar(&request.Force, "force", false, "finish although some cells have sent no inventory")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+		response, err := umbrav1.NewBackupServiceClient(cluster).FinishRestore(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		return printResult(command, response, func(rows *table) { addRestoreRows(rows, response.Reports) })
+	})
+	return command
+}
+
+func addRestoreRows(rows *table, reports []*umbrav1.RestoreReport) {
+	if len(reports) == 0 {
+		rows.addRow("No shard was restored.")
+	}
+	for _, report := range reports {
+		rows.addField("Shard", fmt.Sprint(report.Shard))
+		rows.addField("Lost period", formatTime(report.BackupTime)+" to "+formatTime(report.RestoreTime))
+		rows.addField("Finished", cmp.Or(formatTime(report.FinishTime), "not yet"))
+		rows.addField("Cells without inventory", fmt.Sprint(report.CellsWithoutInventory))
+		rows.addField("Unfinished tasks in the backup", fmt.Sprint(report.UnfinishedTaskCount))
+		addNames := func(label string, names []*umbrav1.TaskName) {
+			for _, name := range names {
+				rows.addRow(label+":", name.Tenant, name.RequestId)
+			}
+		}
+		addNames("Resumes from a newer checkpoint", report.NewerCheckpoints)
+		addNames("Ended, outcome unknown", report.EndedTasks)
+		addNames("Lost, submit again", report.UnknownTasks)
+		addNames("Checkpoint lost", report.LostCheckpoints)
+		if report.Truncated {
+			rows.addRow("Some lists are incomplete.")
+		}
+		rows.addRow()
+	}
+}

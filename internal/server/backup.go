@@ -1,0 +1,161 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/backup"
+	"github.com/kobalt-orbital/umbra/internal/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// backupMessageBytes is the size of one message of a backup or snapshot stream.
+const backupMessageBytes = 256 << 10
+
+type backupService struct {
+	umbrav1.UnimplementedBackupServiceServer
+	*Server
+}
+
+func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {
+	ctx := stream.Context()
+	err := s.updateSetting(ctx, getCaller(ctx).newAuditRecord(""), "backup/last", func([]byte) ([]byte, error) {
+		return s.readLedgerTime().MarshalText()
+	})
+	if err == nil {
+		_, err = s.readDirectory(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	output := bufio.NewWriterSize(messageWriter(func(data []byte) error {
+		return stream.Send(&umbrav1.CreateBackupResponse{Data: data})
+	}), backupMessageBytes)
+	err = backup.Write(output, s.loadView().Directory, func(shardID uint32, destination io.Writer) error {
+		return s.copySnapshot(ctx, shardID, destination)
+	})
+	if err != nil {
+		return err
+	}
+	return output.Flush()
+}
+
+// copySnapshot writes a snapshot that holds every transaction committed before
+// the call. It tries the shard's replicas last to first, since the first is the preferred leader.
+func (s *Server) copySnapshot(ctx context.Context, shardID uint32, destination io.Writer) error {
+	present, err := s.query(ctx, shardID, &shardpb.Query{})
+	if err != nil {
+		return err
+	}
+	replicas := s.listReplicas(shardID)
+	for index := len(replicas) - 1; index >= 0; index-- {
+		var hasWritten bool
+		request := &backuppb.ReadSnapshotRequest{Shard: shardID, Sequence: present.Sequence}
+		if hasWritten, err = s.copySnapshotFrom(ctx, replicas[index], request, destination); err == nil || hasWritten {
+			break
+		}
+	}
+	return err
+}
+
+func (s *Server) copySnapshotFrom(ctx context.Context, serverName string, request *backuppb.ReadSnapshotRequest, destination io.Writer) (hasWritten bool, err error) {
+	connection, err := s.dialPeer(serverName)
+	if err != nil {
+		return false, err
+	}
+	stream, err := backuppb.NewSnapshotServiceClient(connection).ReadSnapshot(ctx, request)
+	for err == nil {
+		var response *backuppb.ReadSnapshotResponse
+		if response, err = stream.Recv(); err == nil {
+			hasWritten = true
+			_, err = destination.Write(response.Data)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return hasWritten, nil
+	}
+	return hasWritten, err
+}
+
+func (s *backupService) GetRestore(ctx context.Context, _ *umbrav1.GetRestoreRequest) (*umbrav1.GetRestoreResponse, error) {
+	reports, err := s.listRestoreReports(ctx)
+	return &umbrav1.GetRestoreResponse{Reports: reports}, err
+}
+
+func (s *backupService) FinishRestore(ctx context.Context, request *umbrav1.FinishRestoreRequest) (*umbrav1.FinishRestoreResponse, error) {
+	err := forEachShard(s.loadView().shardCount, func(shardID uint32) error {
+		_, err := s.execute(ctx, shardID, &ledgerpb.Command{
+			Audit: getCaller(ctx).newAuditRecord(""),
+			Kind:  &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: request.Force}},
+		})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reports, err := s.listRestoreReports(ctx)
+	return &umbrav1.FinishRestoreResponse{Reports: reports}, err
+}
+
+func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {
+	var reports []*umbrav1.RestoreReport
+	for shardID := range s.loadView().shardCount {
+		result, err := s.query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.RestoreReportKey}})
+		if err != nil {
+			return nil, err
+		}
+		for _, setting := range result.Settings {
+			report := &umbrav1.RestoreReport{}
+			if err := proto.Unmarshal(setting.Value, report); err != nil {
+				return nil, status.Errorf(codes.Internal, "decode the restore report of shard %d: %v", shardID, err)
+			}
+			report.Shard = shardID
+			reports = append(reports, report)
+		}
+	}
+	return reports, nil
+}
+
+type snapshotService struct {
+	backuppb.UnimplementedSnapshotServiceServer
+	*Server
+}
+
+func (s *snapshotService) ReadSnapshot(request *backuppb.ReadSnapshotRequest, stream grpc.ServerStreamingServer[backuppb.ReadSnapshotResponse]) error {
+	replica := s.router.Replica(request.Shard)
+	ctx, cancel := context.WithTimeout(stream.Context(), quorumTimeout)
+	defer cancel()
+	if replica == nil || replica.Store().WaitUntilAppended(ctx, request.Sequence) != nil {
+		return status.Errorf(codes.Unavailable, "server %s has no current replica of shard %d", s.name, request.Shard)
+	}
+	snapshot, err := replica.Store().OpenSnapshot()
+	if err != nil {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	defer snapshot.Close()
+	_, err = snapshot.WriteTo(messageWriter(func(data []byte) error { return stream.Send(&backuppb.ReadSnapshotResponse{Data: data}) }))
+	return err
+}
+
+// messageWriter is an io.Writer that passes on copies of at most backupMessageBytes.
+type messageWriter func(data []byte) error
+
+func (send messageWriter) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, backupMessageBytes) {
+		if err := send(slices.Clone(part)); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
