@@ -117,7 +117,7 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 		if _, ok := session.cellIndexByName[event.Cell]; !ok {
 			return status.Errorf(codes.InvalidArgument, "job_events: cell %q is not attached to this stream", event.Cell)
 		}
-		s.broadcast(1+len(event.Outputs), func(response *umbrav1.ObserveResponse) { response.JobEvents = append(response.JobEvents, event) })
+		s.broadcast(func(o *observer) { o.addJobEvent(event) })
 	}
 	return nil
 }

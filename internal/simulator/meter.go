@@ -70,7 +70,7 @@ func (s *Simulator) meterTransfers(now time.Time, elapsed time.Duration) {
 		sample := &umbrav1.BackplaneSample{
 			TimeUnixNanos: now.UnixNano(), SourceCell: s.cells[pair.source].name, TargetCell: s.cells[pair.target].name, ByteCount: byteCount,
 		}
-		s.broadcast(1, func(response *umbrav1.ObserveResponse) { response.Transfers = append(response.Transfers, sample) })
+		s.broadcast(func(o *observer) { o.addTransfer(sample) })
 	}
 	clear(meter.pairBytes)
 
@@ -116,6 +116,6 @@ func (s *Simulator) newSample(cell *cell, now time.Time) *umbrav1.MeterSample {
 func (s *Simulator) recordSample(cell *cell, now time.Time) {
 	if len(s.observers) > 0 {
 		sample := s.newSample(cell, now)
-		s.broadcast(1, func(response *umbrav1.ObserveResponse) { response.Samples = append(response.Samples, sample) })
+		s.broadcast(func(o *observer) { o.addSample(cell, sample) })
 	}
 }

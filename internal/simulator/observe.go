@@ -21,6 +21,10 @@ const (
 
 // observer is the queue of one Observe stream. Simulator.mutex guards it.
 type observer struct {
+	request *umbrav1.ObserveRequest
+	// lastSamples holds the last sample sent of each cell.
+	lastSamples map[*cell]*umbrav1.MeterSample
+
 	responses      []*umbrav1.ObserveResponse
 	lastEntryCount int
 	hasOverflowed  bool
@@ -37,10 +41,42 @@ func (o *observer) getResponse(entryCount int) *umbrav1.ObserveResponse {
 	return o.responses[len(o.responses)-1]
 }
 
-// broadcast lets appendEntries add entryCount entries to each observer's queue.
-func (s *Simulator) broadcast(entryCount int, appendEntries func(*umbrav1.ObserveResponse)) {
+func (o *observer) addSample(cell *cell, sample *umbrav1.MeterSample) {
+	last := o.lastSamples[cell]
+	if o.request.OnlyExcesses && last != nil && !exceedsLimits(last) && !exceedsLimits(sample) &&
+		last.PowerLimitMilliwatts == sample.PowerLimitMilliwatts && last.HeatLimitMilliwatts == sample.HeatLimitMilliwatts {
+		return
+	}
+	o.lastSamples[cell] = sample
+	response := o.getResponse(1)
+	response.Samples = append(response.Samples, sample)
+}
+
+func exceedsLimits(sample *umbrav1.MeterSample) bool {
+	return sample.PowerMilliwatts > sample.PowerLimitMilliwatts || sample.HeatMilliwatts > sample.HeatLimitMilliwatts
+}
+
+func (o *observer) addJobEvent(event *umbrav1.JobEvent) {
+	if tenant := o.request.JobEventTenant; tenant == "" || tenant == event.Tenant {
+		response := o.getResponse(1 + len(event.Outputs))
+		response.JobEvents = append(response.JobEvents, event)
+	}
+}
+
+func (o *observer) addTransfer(sample *umbrav1.BackplaneSample) {
+	response := o.getResponse(1)
+	response.Transfers = append(response.Transfers, sample)
+}
+
+func (o *observer) addPublication(timing *umbrav1.PublicationTiming) {
+	response := o.getResponse(len(timing.Limits))
+	response.Publications = append(response.Publications, timing)
+}
+
+// broadcast lets add extend each observer's queue, and drops an observer whose queue overflows.
+func (s *Simulator) broadcast(add func(*observer)) {
 	for observer := range s.observers {
-		appendEntries(observer.getResponse(entryCount))
+		add(observer)
 		if len(observer.responses) > maxQueuedResponses {
 			observer.hasOverflowed, observer.responses = true, nil
 			delete(s.observers, observer)
@@ -48,24 +84,23 @@ func (s *Simulator) broadcast(entryCount int, appendEntries func(*umbrav1.Observ
 	}
 }
 
-func (s *Simulator) addObserver() *observer {
+func (s *Simulator) addObserver(request *umbrav1.ObserveRequest) *observer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added, now := &observer{queued: newSignal()}, time.Now()
+	added, now := &observer{request: request, lastSamples: map[*cell]*umbrav1.MeterSample{}, queued: newSignal()}, time.Now()
 	for cellIndex := range s.cells {
-		response := added.getResponse(1)
-		response.Samples = append(response.Samples, s.newSample(&s.cells[cellIndex], now))
+		added.addSample(&s.cells[cellIndex], s.newSample(&s.cells[cellIndex], now))
 	}
 	s.observers[added] = struct{}{}
 	return added
 }
 
-func (c controlService) Observe(_ *umbrav1.ObserveRequest, stream grpc.ServerStreamingServer[umbrav1.ObserveResponse]) error {
+func (c controlService) Observe(request *umbrav1.ObserveRequest, stream grpc.ServerStreamingServer[umbrav1.ObserveResponse]) error {
 	s := c.simulator
 	if err := s.config.AuthorizeOperator(stream.Context()); err != nil {
 		return err
 	}
-	observer := s.addObserver()
+	observer := s.addObserver(request)
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()

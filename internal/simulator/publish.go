@@ -182,5 +182,5 @@ func (s *Simulator) recordCommit(committed publication, commitTime time.Time) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.broadcast(len(timing.Limits), func(response *umbrav1.ObserveResponse) { response.Publications = append(response.Publications, timing) })
+	s.broadcast(func(o *observer) { o.addPublication(timing) })
 }

@@ -353,8 +353,14 @@ func (*ResetModelsResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{5}
 }
 
+// ObserveRequest can thin the stream, for a benchmark that starts more jobs than it can record.
 type ObserveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only this tenant's job events are sent.
+	JobEventTenant string `protobuf:"bytes,1,opt,name=job_event_tenant,json=jobEventTenant,proto3" json:"job_event_tenant,omitempty"`
+	// After a cell's first sample, send one only if a limit changed, or if the
+	// load exceeds a limit in it or in the previous sample that was sent.
+	OnlyExcesses  bool `protobuf:"varint,2,opt,name=only_excesses,json=onlyExcesses,proto3" json:"only_excesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +393,20 @@ func (x *ObserveRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ObserveRequest.ProtoReflect.Descriptor instead.
 func (*ObserveRequest) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_simulator_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ObserveRequest) GetJobEventTenant() string {
+	if x != nil {
+		return x.JobEventTenant
+	}
+	return ""
+}
+
+func (x *ObserveRequest) GetOnlyExcesses() bool {
+	if x != nil {
+		return x.OnlyExcesses
+	}
+	return false
 }
 
 type ObserveResponse struct {
@@ -787,8 +807,10 @@ const file_umbra_v1_simulator_proto_rawDesc = "" +
 	"\x12ResetModelsRequest\x129\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\"\x15\n" +
-	"\x13ResetModelsResponse\"\x10\n" +
-	"\x0eObserveRequest\"\xef\x01\n" +
+	"\x13ResetModelsResponse\"_\n" +
+	"\x0eObserveRequest\x12(\n" +
+	"\x10job_event_tenant\x18\x01 \x01(\tR\x0ejobEventTenant\x12#\n" +
+	"\ronly_excesses\x18\x02 \x01(\bR\fonlyExcesses\"\xef\x01\n" +
 	"\x0fObserveResponse\x12/\n" +
 	"\asamples\x18\x01 \x03(\v2\x15.umbra.v1.MeterSampleR\asamples\x127\n" +
 	"\ttransfers\x18\x02 \x03(\v2\x19.umbra.v1.BackplaneSampleR\ttransfers\x12?\n" +
