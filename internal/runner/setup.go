@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
@@ -127,6 +128,7 @@ func (r *run) startRecording(ctx context.Context, group *sync.WaitGroup) (*watch
 // readInitialState returns, as commits of sequence 0, the cells and the tasks that exist before the run.
 func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 	var commits []*umbrav1.Commit
+	now := timestamppb.Now()
 	fleet := &r.outline.Fleet
 	for cell, err := range r.operator.ListCells(ctx, "") {
 		if err != nil {
@@ -135,7 +137,7 @@ func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 		if _, err := fleet.ParseCellName(cell.Name); err != nil {
 			return nil, fmt.Errorf("the cluster differs from the scenario's fleet: %w", err)
 		}
-		commits = append(commits, &umbrav1.Commit{Shard: cell.Shard, Cells: []*umbrav1.Cell{cell}})
+		commits = append(commits, &umbrav1.Commit{Shard: cell.Shard, Time: now, Cells: []*umbrav1.Cell{cell}})
 	}
 	if len(commits) != fleet.CountCells() {
 		return nil, fmt.Errorf("the cluster has %d cells, but the scenario's fleet has %d", len(commits), fleet.CountCells())
@@ -144,7 +146,7 @@ func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 		if err != nil {
 			return nil, fmt.Errorf("list tasks: %w", err)
 		}
-		commits = append(commits, &umbrav1.Commit{Tasks: []*umbrav1.Task{task}})
+		commits = append(commits, &umbrav1.Commit{Time: now, Tasks: []*umbrav1.Task{task}})
 	}
 	return commits, nil
 }
