@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -33,19 +33,19 @@ func newBackupCreateCommand() *cobra.Command {
 		Example: "  umbra backup create ledger.backup",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			path := arguments[0]
-			partial, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-")
+			partial, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
 			if err != nil {
 				return err
 			}
-			defer os.Remove(partial.Name())
-			if err := errors.Join(downloadBackup(command, cluster, partial), partial.Sync(), partial.Close()); err != nil {
+			defer func() { _ = partial.Cleanup() }()
+			if err := downloadBackup(command, cluster, partial); err != nil {
 				return err
 			}
 			summaries, err := verifyBackup(partial.Name())
 			if err != nil {
 				return err
 			}
-			if err := os.Rename(partial.Name(), path); err != nil {
+			if err := partial.CloseAtomicallyReplace(); err != nil {
 				return err
 			}
 			return printBackupSummaries(command, summaries)
