@@ -66,7 +66,7 @@ func runMutatedTests(m mutation) ([]string, error) {
 		return nil, err
 	}
 	command := exec.Command("go", "test", "-json", "-vet=off", "-overlay", overlayPath,
-		"./internal/simulation", "./internal/consensus/wal", "./internal/ledger", "./internal/planner", "./internal/agent/core")
+		"./internal/simulation", "./internal/consensus/...", "./internal/ledger", "./internal/planner", "./internal/agent/core")
 	command.Stderr = os.Stderr
 	output, runErr := command.Output()
 	failures, err := parseFailures(output)

@@ -38,6 +38,9 @@ func listMutations() []mutation {
 		{"catch-up-before-voting", []edit{
 			{"consensus/recovery.go", "= StandingCatchingUp, highestTerm", "= StandingActive, highestTerm"},
 		}},
+		{"vote-verification", []edit{
+			{"consensus/election.go", "winning = n.findVerifiedQuorum()", ""},
+		}},
 		{"heartbeat-commit-limit", []edit{
 			{"consensus/recovery.go", "if heartbeat.GetCommit() > limit {", "if heartbeat.GetCommit() > limit && false {"},
 		}},

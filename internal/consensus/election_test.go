@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// manualGroup runs nodes without time passing unless a test ticks them, and lets the
+// test hold back individual messages.
+type manualGroup struct {
+	t          *testing.T
+	names      []string
+	fs         vfs.FS
+	nodes      map[string]*Node
+	now        time.Duration
+	startCount uint64
+	held       []Message
+}
+
+func newManualGroup(t *testing.T, names ...string) *manualGroup {
+	g := &manualGroup{t: t, names: names, fs: vfs.NewMem(), nodes: map[string]*Node{}}
+	for _, name := range names {
+		requireNoError(t, Bootstrap(g.fs, name, names))
+		g.startNode(name)
+	}
+	for range 100 {
+		g.now += TickInterval
+		for _, name := range names {
+			g.nodes[name].Tick()
+		}
+		g.deliverMessages(func(Message) bool { return true })
+	}
+	return g
+}
+
+func (g *manualGroup) startNode(name string) {
+	g.startCount++
+	node, err := OpenNode(NodeConfig{
+		Name: name, FS: g.fs, Directory: name, Seed: g.startCount, Logger: slog.New(slog.DiscardHandler),
+		Clock: func() Instant { return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now)} },
+	})
+	requireNoError(g.t, err)
+	g.nodes[name] = node
+}
+
+// deliverMessages runs the nodes until every message left is one that isAllowed holds back.
+func (g *manualGroup) deliverMessages(isAllowed func(Message) bool) {
+	for {
+		for _, name := range g.names {
+			node := g.nodes[name]
+			for write := node.TakeWrite(); write != nil; write = node.TakeWrite() {
+				write.Execute()
+				node.CompleteWrite(write)
+			}
+			node.TakeEvents()
+			g.held = append(g.held, node.TakeMessages()...)
+		}
+		index := slices.IndexFunc(g.held, isAllowed)
+		if index < 0 {
+			return
+		}
+		message := g.held[index]
+		g.held = slices.Delete(g.held, index, index+1)
+		g.nodes[message.To].Step(message)
+	}
+}
+
+// TestVoteOfRestartedReplicaDoesNotCount has c vote for b and restart. The third vote
+// must not complete b's majority, since c may have forgotten its own.
+func TestVoteOfRestartedReplicaDoesNotCount(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		g := newManualGroup(t, "a", "b", "c", "d", "e")
+		if leader := g.nodes["b"].Leader(); leader != "a" {
+			t.Fatalf("first leader = %q, expected a", leader)
+		}
+		for _, name := range []string{"b", "c", "d"} {
+			g.nodes[name].ReportPeerDown("a")
+		}
+		isConnected := func(message Message) bool { return message.To != "a" && message.To != "e" }
+		g.deliverMessages(func(message Message) bool {
+			return isConnected(message) && (message.To != "d" || message.Raft.GetType() != raftpb.MsgVote)
+		})
+		if isRestarted {
+			g.startNode("c")
+		}
+		g.deliverMessages(isConnected)
+
+		if isLeader := g.nodes["b"].Leader() == "b"; isLeader == isRestarted {
+			t.Errorf("with isRestarted=%v, isLeader = %v, expected %v", isRestarted, isLeader, !isRestarted)
+		}
+	}
+}
