@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -46,7 +47,8 @@ func addChangeToSchedules(change *ledger.Change, getUpdate func(cellName string)
 // isVisibleToAgent reports whether more than a cell's limits and telemetry has changed.
 func isVisibleToAgent(old, cell *ledgerpb.Cell) bool {
 	return old == nil || cell.Deleted || old.Liveness != cell.Liveness || old.Incarnation != cell.Incarnation ||
-		ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
+		old.Reconciliation != cell.Reconciliation || ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) ||
+		old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
 }
 
 // getScheduledCells returns the cell and the move target of a started task. Either may be empty.
@@ -106,6 +108,11 @@ func removeRecord[R identifiedRecord](records *[]R, removedIDs *[]uint64, id uin
 	*removedIDs = append(*removedIDs, id)
 }
 
+// isBeingRescued reports whether the task, which may be nil, is copying its state off a failing or drained cell.
+func isBeingRescued(task *ledgerpb.Task) bool {
+	return len(task.GetMove().GetChain()) > 0 && task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
+}
+
 // publishChange adds a committed change to the pending responses.
 func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change) {
 	sequence := change.Transaction.Sequence
@@ -115,10 +122,10 @@ func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change)
 		})
 	}
 	for _, task := range change.Tasks {
-		if task.Old.GetMove() != nil && task.New.GetMove() == nil {
+		if isBeingRescued(task.Old) && !isBeingRescued(task.New) {
 			t.countMove(t.movePlatforms[task.Old.Id], -1, sequence)
 			delete(t.movePlatforms, task.Old.Id)
-		} else if task.Old.GetMove() == nil && task.New.GetMove() != nil {
+		} else if !isBeingRescued(task.Old) && isBeingRescued(task.New) {
 			var platform string
 			// The leader's state is ahead of the change, and may have lost the cell.
 			if cell := state.Cell(task.New.Cell); cell != nil {

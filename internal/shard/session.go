@@ -56,7 +56,7 @@ type sessionTable struct {
 	// registered are the cells that have registered in the open stage.
 	registered []*attachedCell
 
-	// movePlatforms holds the source platform of each moving task, as committed.
+	// movePlatforms holds the source platform of each task that is being rescued, as committed.
 	movePlatforms map[uint64]string
 	moveCounts    map[string]int
 }

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/bench"
+	"github.com/kobalt-orbital/umbra/internal/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/load"
+)
+
+func init() { registerCommand(newBenchCommand) }
+
+func newBenchCommand() *cobra.Command {
+	options := bench.Options{
+		Phase: load.Phase{Workload: load.NewWorkload(), Warmup: 5 * time.Second, Duration: time.Minute},
+		Shape: devcluster.NewShape(250, 16), RetryDelay: 50 * time.Millisecond,
+	}
+	options.Shape.CellsPerProcess = 1000
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure decisions a second and their latency",
+		Long: `Starts a cluster of real processes, or uses a running one with --config, and submits
+fresh tasks at each rate in turn. The load is open loop: latency counts from the time at
+which a request was due. Tenants and pinned platforms follow Zipf's law, and the jobs run
+and complete on real agents. A sample of the tasks goes through the promise checker.
+Exits 0 only if no promise was violated.`,
+		Example: "  umbra bench --rate 10000,20000 --duration 20s\n  umbra bench --config cluster.json --protocol unary --rate 400",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if options.Progress = command.OutOrStdout(); isJSONRequested(command) {
+				options.Progress = command.ErrOrStderr()
+			}
+			if options.ProfileDuration > 0 && options.Directory == "" {
+				return newUsageError("--profile requires --output")
+			}
+			report, err := bench.Run(command.Context(), options)
+			if err != nil {
+				return err
+			}
+			return printBenchReport(command, report, options.Progress)
+		},
+	}
+	addBenchLoadFlags(command, &options)
+	flags := command.Flags()
+	flags.StringVar(&options.ConfigPath, "config", "", "use the running cluster of this `file`")
+	flags.IntVar(&options.Shape.Fleet.Platforms, "platforms", options.Shape.Fleet.Platforms, "number of platforms")
+	flags.IntVar(&options.Shape.Fleet.CellsPerPlatform, "cells-per-platform", options.Shape.Fleet.CellsPerPlatform, "number of cells on each platform")
+	addShapeFlags(command, &options.Shape)
+	for _, flag := range []string{"platforms", "cells-per-platform", "servers", "shards", "cells-per-process"} {
+		command.MarkFlagsMutuallyExclusive("config", flag)
+	}
+	flags.StringVar(&options.FleetCPUs, "fleet-cpus", "", "move the agents and the simulator to this CPU `list`, such as 16-31")
+	flags.Var(newDurationValue(&options.Retention), "retention", "set the cluster's retention of finished tasks; requires --checked-rate 0")
+	flags.StringVarP(&options.Directory, "output", "o", "", "keep the cluster, the history and the profiles in this `directory`")
+	flags.Var(newDurationValue(&options.ProfileDuration), "profile", "profile the servers for this long at the end")
+	addJSONFlag(command)
+	return command
+}
+
+func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
+	flags := command.Flags()
+	flags.Float64SliceVar(&options.Rates, "rate", []float64{10000}, "requests a second; several are run in order")
+	flags.Var(newDurationValue(&options.Duration), "duration", "measured time at each rate")
+	flags.Var(newDurationValue(&options.Warmup), "warmup", "unmeasured time before it")
+	flags.StringVar((*string)(&options.Protocol), "protocol", string(bench.ProtocolStream), "stream, unary or json")
+	flags.IntVar(&options.ConnectionCount, "connections", 4, "number of streams or connections")
+	flags.Var(newDurationValue(&options.RetryDelay), "retry-delay", "wait before a refused streamed request is sent again")
+	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
+	flags.Var(newFractionValue(&options.PinnedShare), "pinned", "share of the tasks that name one platform")
+	flags.Var(newWattsValue(&options.MeanPowerWatts), "job-power", "mean power of a job")
+	flags.Var(newDurationValue(&options.MeanDuration), "job-duration", "mean duration of a job")
+	flags.Var(newFractionValue(&options.CheckpointShare), "checkpointed", "share of the jobs that commit one checkpoint")
+	flags.IntVar(&options.WaitingCount, "waiting", 0, "first submit this many tasks that start hours later")
+	flags.Float64Var(&options.CheckedRate, "checked-rate", 400, "requests a second that go through the promise checker")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the arrivals and the specs; request IDs are always fresh")
+}
+
+// printBenchReport returns an error if the report has a violation.
+func printBenchReport(command *cobra.Command, report *bench.Report, progress io.Writer) (err error) {
+	if report.Check != nil {
+		report.Check.WriteSummary(progress)
+	}
+	if isJSONRequested(command) {
+		err = printJSON(command.OutOrStdout(), report)
+	}
+	if report.Check != nil && len(report.Check.Violations) > 0 {
+		return errors.Join(err, errors.New("the promise check failed"))
+	}
+	return err
+}

@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/load"
+)
+
+// Protocol is how requests are submitted.
+type Protocol string
+
+// The protocols.
+const (
+	// ProtocolStream is SubmitTasks over gRPC.
+	ProtocolStream Protocol = "stream"
+	// ProtocolUnary is SubmitTask over gRPC, through the Go client.
+	ProtocolUnary Protocol = "unary"
+	// ProtocolJSON is SubmitTask as JSON over HTTP/1.1, without retries.
+	ProtocolJSON Protocol = "json"
+)
+
+// httpConnectionsPerSender bounds the JSON requests that one sender has in flight.
+const httpConnectionsPerSender = 128
+
+// submission is a request with its API message.
+type submission struct {
+	*load.Request
+	message *umbrav1.SubmitTaskRequest
+}
+
+// openSenders returns the phase's senders, which last until ctx ends.
+func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender, error) {
+	checkedShare := r.CheckedRate / phase.Rate
+	var senders []load.Sender
+	for index := range r.ConnectionCount {
+		connection, err := client.New(r.cluster.Config, client.Options{})
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { connection.Close() })
+		send, err := r.openProtocol(ctx, connection, index)
+		if err != nil {
+			return nil, err
+		}
+		senders = append(senders, func(requests []*load.Request, recorder *load.Recorder) {
+			submissions := make([]submission, len(requests))
+			for index, request := range requests {
+				submissions[index] = submission{request, makeMessage(request)}
+				if rand.Float64() < checkedShare {
+					r.check.beginCall(submissions[index])
+				}
+			}
+			send(submissions, recorder)
+		})
+	}
+	return senders, nil
+}
+
+func (r *run) openProtocol(ctx context.Context, connection *client.Client, index int) (func([]submission, *load.Recorder), error) {
+	if r.Protocol == ProtocolStream {
+		return r.openStream(ctx, connection, index).send, nil
+	}
+	submit := func(message *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
+		return connection.Tasks.SubmitTask(ctx, message)
+	}
+	if r.Protocol == ProtocolJSON {
+		httpClient, err := r.newHTTPClient(ctx)
+		if err != nil {
+			return nil, err
+		}
+		url := r.cluster.Config.Endpoints[r.selectEndpoint(ctx, index)] + umbrav1.TaskService_SubmitTask_FullMethodName
+		submit = func(message *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
+			return r.submitJSON(ctx, httpClient, url, message)
+		}
+	}
+	return func(submissions []submission, recorder *load.Recorder) {
+		for _, submitted := range submissions {
+			go func() {
+				response, err := submit(submitted.message)
+				recorder.RecordAnswers(r.makeAnswer(submitted, response.GetTask(), err))
+			}()
+		}
+	}, nil
+}
+
+// selectEndpoint returns the leader of a one-shard cluster, and otherwise spreads the senders over the servers.
+func (r *run) selectEndpoint(ctx context.Context, senderIndex int) int {
+	endpoints := r.cluster.Config.Endpoints
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	if status, err := r.operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{}); err == nil && len(status.Shards) == 1 {
+		for _, server := range status.Servers {
+			if index := slices.Index(endpoints, "https://"+server.Address); server.Name == status.Shards[0].Leader && index >= 0 {
+				return index
+			}
+		}
+	}
+	return senderIndex % len(endpoints)
+}
+
+func makeMessage(request *load.Request) *umbrav1.SubmitTaskRequest {
+	spec := &umbrav1.TaskSpec{
+		PowerWatts: request.PowerWatts, Duration: durationpb.New(request.Duration), Deadline: timestamppb.New(request.Deadline),
+		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
+	}
+	if request.Platform != "" {
+		spec.Platforms = []string{request.Platform}
+	}
+	if !request.EarliestStart.IsZero() {
+		spec.EarliestStart = timestamppb.New(request.EarliestStart)
+	}
+	if request.CheckpointInterval > 0 {
+		spec.CheckpointInterval = durationpb.New(request.CheckpointInterval)
+	}
+	return &umbrav1.SubmitTaskRequest{Tenant: request.Tenant, RequestId: request.RequestID, Spec: spec}
+}
+
+// makeAnswer checks that task answers the request.
+func (r *run) makeAnswer(submitted submission, task *umbrav1.Task, err error) load.Answer {
+	message := submitted.message
+	if err == nil && (task.GetTenant() != message.Tenant || task.RequestId != message.RequestId || task.Decision.GetReason().GetCode() == 0) {
+		err = fmt.Errorf("the answer to request_id=%q is for another task, or has no reasoned decision: %v", message.RequestId, task)
+	}
+	if r.check != nil && message.Tenant == r.check.tenant {
+		r.check.endCall(submitted, task, err)
+	}
+	if err != nil {
+		return load.Answer{Request: submitted.Request, Err: err}
+	}
+	outcome := umbrav1.Outcome_name[int32(task.Decision.Outcome)]
+	return load.Answer{Request: submitted.Request, Outcome: outcome, IsReserved: task.Decision.Window.GetReserved()}
+}
+
+func (r *run) newHTTPClient(ctx context.Context) (*http.Client, error) {
+	tlsConfig, err := r.cluster.Config.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{
+		TLSClientConfig: tlsConfig, MaxConnsPerHost: httpConnectionsPerSender, MaxIdleConnsPerHost: httpConnectionsPerSender, DisableCompression: true,
+	}
+	context.AfterFunc(ctx, transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}, nil
+}
+
+func (r *run) submitJSON(ctx context.Context, httpClient *http.Client, url string, message *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
+	body, err := protojson.Marshal(message)
+	if err != nil {
+		return nil, err
+	}
+	if body, err = r.callHTTP(ctx, httpClient, http.MethodPost, url, body); err != nil {
+		return nil, err
+	}
+	response := &umbrav1.SubmitTaskResponse{}
+	return response, protojson.Unmarshal(body, response)
+}
+
+// callHTTP returns the body of a successful response.
+func (r *run) callHTTP(ctx context.Context, httpClient *http.Client, method, url string, body []byte) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Authorization", "Bearer "+r.cluster.Config.SelectToken(""))
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s: %s", url, response.Status, body)
+	}
+	return body, err
+}

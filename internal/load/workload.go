@@ -1,0 +1,130 @@
+// Package load generates open-loop task submissions and measures their answers.
+// It knows nothing about the system under test, so Umbra and its peers in
+// bench/ get the same requests and the same clock.
+package load
+
+import (
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Workload describes the requests.
+type Workload struct {
+	// TenantCount tenants submit at rates that follow Zipf's law.
+	TenantCount int
+	// Platforms are hot in this order, also by Zipf's law.
+	Platforms []string
+	// PinnedShare is the share of requests that name one platform.
+	PinnedShare float64
+	// Power and duration are log-normal with these means.
+	MeanPowerWatts float64
+	MeanDuration   time.Duration
+	// CheckpointShare is the share of jobs that commit one checkpoint.
+	CheckpointShare float64
+	// StartDelay, if nonzero, makes each task wait between one and two times this long.
+	StartDelay time.Duration
+}
+
+// Shape of the distributions. The tail of power reaches about half a cell.
+const (
+	powerSigma    = 1.0
+	durationSigma = 0.5
+	maxPowerWatts = 900
+	// A deadline is minimumSlack plus 2 to 10 durations after the earliest start.
+	minimumSlack = 10 * time.Second
+)
+
+// NewWorkload returns the default workload. At 100,000 requests/s it runs 200,000 jobs of 4 MW in all.
+func NewWorkload() Workload {
+	return Workload{TenantCount: 3000, PinnedShare: 0.1, MeanPowerWatts: 20, MeanDuration: 2 * time.Second}
+}
+
+// Validate returns an error that names the value that is out of range.
+func (w Workload) Validate() error {
+	switch {
+	case w.TenantCount < 1 || w.TenantCount > 10_000_000:
+		return errors.New("the number of tenants must be from 1 to 10,000,000")
+	case w.MeanPowerWatts <= 0 || w.MeanDuration <= 0:
+		return errors.New("the mean power and the mean duration must be positive")
+	}
+	return nil
+}
+
+// Request is one submission.
+type Request struct {
+	Tenant, RequestID string
+	// Platform is empty unless the task is pinned.
+	Platform           string
+	PowerWatts         float64
+	Duration           time.Duration
+	CheckpointInterval time.Duration
+	// EarliestStart is zero for a task that may start at once.
+	EarliestStart, Deadline time.Time
+	// Scheduled is when the request was due to be sent. Latency counts from it.
+	Scheduled time.Time
+}
+
+// zipfTable draws an index with a probability inversely proportional to its rank.
+type zipfTable []float64
+
+func newZipfTable(count int) zipfTable {
+	table, total := make(zipfTable, count), 0.0
+	for index := range table {
+		total += 1 / float64(index+1)
+		table[index] = total
+	}
+	return table
+}
+
+func (t zipfTable) drawIndex(random *rand.Rand) int {
+	index, _ := slices.BinarySearch(t, random.Float64()*t[len(t)-1])
+	return index
+}
+
+// generator draws requests. Its tables are shared, and its methods are safe for concurrent use.
+type generator struct {
+	Workload
+	tenants                    []string
+	tenantTable, platformTable zipfTable
+}
+
+func newGenerator(workload Workload) *generator {
+	g := &generator{Workload: workload, tenantTable: newZipfTable(workload.TenantCount), platformTable: newZipfTable(len(workload.Platforms))}
+	for index := range workload.TenantCount {
+		g.tenants = append(g.tenants, "tenant-"+strconv.Itoa(index))
+	}
+	return g
+}
+
+func drawLogNormal(random *rand.Rand, mean, sigma float64) float64 {
+	return mean * math.Exp(sigma*random.NormFloat64()-sigma*sigma/2)
+}
+
+func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request {
+	duration := time.Duration(drawLogNormal(random, float64(g.MeanDuration), durationSigma)).Truncate(time.Millisecond) + time.Millisecond
+	request := Request{
+		Tenant: g.tenants[g.tenantTable.drawIndex(random)],
+		// The ID is random even with a fixed seed: it must be fresh, and sequential IDs would flatter an ordered index.
+		RequestID:  strconv.FormatUint(rand.Uint64(), 36),
+		PowerWatts: min(math.Ceil(10*drawLogNormal(random, g.MeanPowerWatts, powerSigma))/10, maxPowerWatts),
+		Duration:   duration,
+		Scheduled:  scheduled,
+	}
+	start := scheduled
+	if g.StartDelay > 0 {
+		start = start.Add(g.StartDelay + time.Duration(random.Int64N(int64(g.StartDelay))))
+		request.EarliestStart = start.Truncate(time.Millisecond)
+	}
+	request.Deadline = start.Add(minimumSlack + time.Duration((2+8*random.Float64())*float64(duration))).Truncate(time.Millisecond)
+	if len(g.Platforms) > 0 && random.Float64() < g.PinnedShare {
+		request.Platform = g.Platforms[g.platformTable.drawIndex(random)]
+	}
+	if random.Float64() < g.CheckpointShare {
+		request.CheckpointInterval = (duration * 3 / 5).Truncate(time.Millisecond)
+	}
+	return request
+}
