@@ -13,6 +13,11 @@ const (
 	RequiredPlatforms = 2
 )
 
+// CountRequiredCopies returns the copies and platforms that the durable cells allow for.
+func (s *State) CountRequiredCopies() (copyCount, platformCount int) {
+	return min(RequiredCopies, s.durableCellCount), min(RequiredPlatforms, len(s.durableCellCounts))
+}
+
 // IsCurrent reports whether the replica's cell still has the disk on which it was designated.
 func (s *State) IsCurrent(replica *ledgerpb.Replica) bool {
 	cell := s.cells[replica.Cell]

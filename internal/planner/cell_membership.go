@@ -54,7 +54,7 @@ func (c *custodian) restartLostInstances(now int64, cell *ledger.Cell, retained 
 		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && !isRetained {
 			task := copyTask(old)
 			fenceInstance(now, task)
-			c.planner.decide(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+			c.decideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 			tasks = append(tasks, task)
 		}
 	}

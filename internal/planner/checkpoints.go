@@ -104,6 +104,7 @@ func (c *custodian) acknowledgeContent(object *ledgerpb.Object, content *ledgerp
 		}
 	}
 	if !c.state.AreSufficientHolders(holders, source) {
+		c.repairs.schedule(object.Id, 0)
 		return nil
 	}
 	object.Content = content

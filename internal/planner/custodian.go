@@ -29,6 +29,8 @@ type custodian struct {
 	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
 	bandwidthCharges map[uint64]bandwidthCharge
 	totalTraffic     periodicTraffic
+	// requiredCopies and requiredPlatforms are what the objects were last planned for.
+	requiredCopies, requiredPlatforms int
 	// artifactBytes sums the sizes of each tenant's artifacts.
 	artifactBytes map[string]int64
 
@@ -65,6 +67,12 @@ func (c *custodian) observe(change *ledger.Change) {
 	}
 	for _, object := range change.Objects {
 		c.observeObject(object.Old, object.New)
+	}
+	if copyCount, platformCount := c.state.CountRequiredCopies(); copyCount != c.requiredCopies || platformCount != c.requiredPlatforms {
+		c.requiredCopies, c.requiredPlatforms = copyCount, platformCount
+		for _, object := range c.state.Objects() {
+			c.repairs.schedule(object.Id, 0)
+		}
 	}
 }
 

@@ -394,3 +394,40 @@ func TestArtifactIsKeptWhilePinnedAndThenExpires(t *testing.T) {
 		t.Errorf("artifact = %v, expected it to have expired", object)
 	}
 }
+
+func TestObjectGainsReplicasWhenFleetGrows(t *testing.T) {
+	d := newDataPlane(t, 1, 1)
+	id := d.submit("p0-c0")
+	d.checkpoint(id)
+
+	for _, cell := range []string{"p1-c0", "p1-c1"} {
+		d.register(cell, 1, 1)
+	}
+	d.advance(second)
+	d.completeFetches(id)
+
+	if holders := d.listHolders(id); len(holders) != 3 {
+		t.Errorf("holders = %v, expected three", holders)
+	}
+}
+
+func TestFenceAfterDeadlineRejectsWithoutDeferring(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	id := d.submit("p0-c0", func(spec *pb.Spec) {
+		spec.Duration, spec.MaxDuration, spec.Deadline = 2*second, 2*second, d.now+5*second
+	})
+	d.planner.TakeChanges()
+
+	d.silent["p0-c0"] = true
+	d.advance(planner.DefaultCellTimeout + second)
+
+	var outcomes []umbrav1.Outcome
+	for _, change := range d.planner.TakeChanges() {
+		for _, task := range change.Transaction.Tasks {
+			outcomes = append(outcomes, task.Decision.Outcome)
+		}
+	}
+	if !slices.Equal(outcomes, []umbrav1.Outcome{umbrav1.Outcome_OUTCOME_REJECTED}) {
+		t.Errorf("outcomes of task %d = %v, expected only a rejection", id, outcomes)
+	}
+}

@@ -161,7 +161,19 @@ func (c *custodian) releaseCell(now int64, task *ledgerpb.Task, reason umbrav1.R
 		fenceInstance(now, task)
 	}
 	task.Status, task.Cell, task.Reservation = ledgerpb.Status_STATUS_PENDING, "", nil
-	c.planner.decide(now, task, reason)
+	c.decideOrReject(now, task, reason)
+}
+
+// decideOrReject gives task, a new record that has lost its instance or its
+// cell, its next decision. It rejects a task that has no time left to be deferred.
+func (c *custodian) decideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) {
+	if getReservationEnd(task) > now || now < computeExpiry(task) {
+		c.planner.decide(now, task, reason)
+		return
+	}
+	// A finished task commits nothing more, and keeps the epoch of its last instance.
+	task.Epoch = c.state.Task(task.Id).Epoch
+	c.planner.rejectExpired(now, task, cause{reason: reason})
 }
 
 // fenceInstance ends the epoch of task, a new record, and returns its progress to its checkpoint.
