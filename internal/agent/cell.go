@@ -11,6 +11,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -96,7 +97,7 @@ func (c *cell) advance(now int64) {
 		c.isYielding = isYielding
 		maxPriority := checkpoint.Priority(math.MaxInt64)
 		if isYielding {
-			maxPriority = computePriority(core.PurposePeriodic, 0) - 1
+			maxPriority = peer.ComputePriority(core.PurposePeriodic, 0) - 1
 		}
 		c.sendLimiter.SetMaxPriority(maxPriority)
 		c.receiveLimiter.SetMaxPriority(maxPriority)

@@ -8,6 +8,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/fault"
@@ -55,12 +56,6 @@ func classifyError(err error) core.Status {
 	return core.StatusFailed
 }
 
-// computePriority orders transfers by purpose, and then by move attempt.
-func computePriority(purpose core.Purpose, moveAttempt uint64) checkpoint.Priority {
-	const attemptBits = 56
-	return checkpoint.Priority(uint64(purpose)<<attemptBits | moveAttempt&(1<<attemptBits-1))
-}
-
 func getVersion(content *ledgerpb.Content) checkpoint.Version {
 	return checkpoint.Version{Epoch: content.GetEpoch(), Sequence: content.GetSequence()}
 }
@@ -106,7 +101,7 @@ func (c *cell) replicate(ctx context.Context, operation *core.Operation) (core.R
 	if operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointPaused, operation.Task)
 	}
-	priority := computePriority(operation.Purpose, operation.Task.Move.GetAttempt())
+	priority := peer.ComputePriority(operation.Purpose, operation.Task.Move.GetAttempt())
 	receipts, err := c.transport.Replicate(ctx, checkpoint.ObjectID(operation.ID), getVersion(operation.Content), chain, priority)
 	var result core.Result
 	for _, receipt := range receipts {
@@ -179,7 +174,7 @@ func (c *cell) fetchCopy(ctx context.Context, operation *core.Operation) error {
 	id := checkpoint.ObjectID(operation.ID)
 	failures := []error{fmt.Errorf("none of %d holders serves object %d: %w", len(operation.Cells), id, checkpoint.ErrNotFound)}
 	for _, holder := range operation.Cells {
-		snapshot, err := c.transport.Fetch(ctx, checkpoint.Peer{Name: holder}, id, getVersion(operation.Content), computePriority(operation.Purpose, 0))
+		snapshot, err := c.transport.Fetch(ctx, checkpoint.Peer{Name: holder}, id, getVersion(operation.Content), peer.ComputePriority(operation.Purpose, 0))
 		if err == nil {
 			err = matchSnapshot(snapshot, operation.Content)
 		}

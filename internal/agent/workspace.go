@@ -185,7 +185,7 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation) (*le
 	if err != nil {
 		return nil, outputs, err
 	}
-	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result}
+	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result, OnRead: resume}
 	switch cooperating, isCooperating := w.instance.(driver.Cooperating); {
 	case operation.Purpose == core.PurposeResult:
 	case isCooperating && !cooperating.IsStateConsistent():

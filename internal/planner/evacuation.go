@@ -13,7 +13,7 @@ import (
 // of attempt, so the link rescues one job after another; the later ones only
 // fill the link while the first is verified or limited by a hot receiver.
 const (
-	minConcurrentMoves = 4
+	minConcurrentMoves = 8
 	maxConcurrentMoves = 64
 	// pipelineDuration is the milliseconds of link time that a full pipeline holds.
 	pipelineDuration = 1_000

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidwall/btree"
@@ -17,7 +18,10 @@ const (
 	// maxRepairsPerTick bounds the objects that one tick examines.
 	maxRepairsPerTick = 128
 	// repairRetryDelay is the milliseconds after which an incomplete repair is planned again.
-	repairRetryDelay = 5_000
+	repairRetryDelay = 2_000
+	// An evacuation and its repairs keep about four other backplanes busy, and
+	// platformsPerEvacuation leaves as many again for an uneven spread.
+	platformsPerEvacuation = 9
 )
 
 // repairQueue holds one due time for each object that needs repair or will expire.
@@ -165,7 +169,37 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 		c.addMissingReplicas(now, object, task, ownCell)
 		c.releaseSurplusReplicas(object, ownCell)
 	}
+	c.sortReplicas(object, ownCell)
 	return c.admitFetches(object, isInUse)
+}
+
+// sortReplicas groups the replicas by platform, that of ownCell first. A chain
+// follows this order, and so crosses each backplane as few times as it can. A
+// fetch tries the holders in reverse, and so spares the job's own backplane.
+func (c *custodian) sortReplicas(object *ledgerpb.Object, ownCell string) {
+	getSortKey := func(replica *ledgerpb.Replica) string {
+		if platform := c.findPlatformOf(replica.Cell); platform != nil && platform != c.findPlatformOf(ownCell) {
+			return platform.name
+		}
+		return ""
+	}
+	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
+}
+
+// yieldsToMoves reports whether the object's repair waits for an evacuation. A
+// copy on a failing cell is still a copy, whereas the jobs on that cell may have
+// none, so in a shard that lacks the backplanes for both, the moves go first.
+func (c *custodian) yieldsToMoves(object *ledgerpb.Object) bool {
+	if c.movingTaskIDs.Len() == 0 || len(c.platforms) >= platformsPerEvacuation*c.evacuatingCells.Len() {
+		return false
+	}
+	copyCount := 0
+	for _, replica := range object.Replicas {
+		if c.state.HasCopy(replica) && c.isConnected(replica.Cell) {
+			copyCount++
+		}
+	}
+	return copyCount >= ledger.RequiredCopies
 }
 
 // addMissingReplicas designates cells until the active replicas would make a version durable.
@@ -220,9 +254,13 @@ func (c *custodian) admitFetches(object *ledgerpb.Object, isInUse func(*ledgerpb
 			continue
 		}
 		platform := c.findPlatformOf(replica.Cell)
-		if replica.Fetching || isInUse(replica) || platform.fetchCount < maxFetchesPerPlatform {
+		switch {
+		case replica.Fetching || isInUse(replica):
 			replica.Fetching = true
-		} else {
+		case c.yieldsToMoves(object):
+		case platform.fetchCount < maxFetchesPerPlatform:
+			replica.Fetching = true
+		default:
 			platform.fetchWaiters.Insert(object.Id)
 			isWaiting = true
 		}

@@ -96,8 +96,9 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 	bestCost := 0
 	platformCount := uint64(len(c.platforms))
 	offset := hashID(object.Id)
+	firstIndex := c.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
-		platform := c.platforms[(offset+index)%platformCount]
+		platform := c.platforms[(firstIndex+index)%platformCount]
 		cost := c.computePlatformCost(platform, task, holders)
 		if best != nil && cost >= bestCost {
 			continue
@@ -125,6 +126,20 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 		}
 	}
 	return best
+}
+
+// chooseFirstPlatform returns the index at which the search for a holder begins,
+// which is usually where it ends. Second holders are uniform over the other platforms.
+func (c *custodian) chooseFirstPlatform(hash uint64, holders []string) uint64 {
+	if len(holders) == 0 || len(c.platforms) == 1 {
+		return hash
+	}
+	index, _ := c.platforms.search(c.state.Cell(holders[len(holders)-1]).Record.Platform)
+	if len(holders) > 1 && c.findPlatformOf(holders[0]) != c.platforms[index] {
+		return uint64(index)
+	}
+	// The high bits of a Fibonacci hash spread even a few consecutive ids evenly.
+	return uint64(index) + 1 + hash*uint64(len(c.platforms)-1)>>32
 }
 
 // Costs of a holder, in ascending order of severity.

@@ -14,11 +14,13 @@ const (
 	maxPrecopyRounds = 3
 	// handoffBudget is the link time that the last delta should take at most.
 	handoffBudget = 200
-	// Admitted moves hold about linkWindow of unsent data, so that the captures
-	// and syncs of some overlap with the transfers of others.
-	linkWindow       = 500
-	minAdmittedMoves = 2
+	// Up to maxAdmittedMoves transfer at once. The send limiter serves them in order,
+	// so the later ones only use the link while an earlier one's receiver cannot.
 	maxAdmittedMoves = 16
+	// A job that is paused without a pre-copy would wait behind the others that are.
+	// So beyond minPausedMoves of them, their data must fit in pausedLinkTime.
+	minPausedMoves = 2
+	pausedLinkTime = 500
 	// maxDisconnectedPause outlasts a failover.
 	maxDisconnectedPause = 3_000
 )
@@ -33,7 +35,7 @@ type move struct {
 	attempt    uint64
 	isAdmitted bool
 	isPaused   bool
-	// isReported is set once the handoff has been reported, and so has left the link.
+	// isReported is set once the handoff has been reported, and so may commit.
 	isReported bool
 	roundCount int
 	// unsentBytes estimates what the next round must send.
@@ -75,41 +77,57 @@ func (c *Cell) admitMoves() {
 		return
 	}
 	var queued []*job
-	admittedCount, unsentBytes := 0, int64(0)
+	var link linkUsage
 	for _, j := range c.jobs {
 		switch m := j.move; {
 		case m == nil:
 		case !m.isAdmitted:
 			queued = append(queued, j)
-		case !m.isReported && j.retry.failureCount == 0 && j.operation != nil:
-			admittedCount++
-			unsentBytes += m.unsentBytes
+		case j.operation != nil && j.retry.failureCount == 0:
+			link.addMove(m)
 		}
 	}
 	slices.SortStableFunc(queued, func(a, b *job) int { return cmp.Compare(a.move.attempt, b.move.attempt) })
 	for _, j := range queued {
-		if ledger.NeedsObject(j.task.Spec) {
-			hasRoom := admittedCount < minAdmittedMoves || admittedCount < maxAdmittedMoves && unsentBytes < c.countLinkBytes(linkWindow)
-			if !hasRoom || isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
-				continue
+		if !ledger.NeedsObject(j.task.Spec) {
+			c.admitMove(j, false)
+		} else if link.moveCount < maxAdmittedMoves && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
+			j.move.unsentBytes = c.estimateUnsentBytes(j)
+			if isPrecopy := c.isConverging(j); isPrecopy || link.pausedCount < minPausedMoves || link.pausedBytes < c.countLinkBytes(pausedLinkTime) {
+				c.admitMove(j, isPrecopy)
+				link.addMove(j.move)
 			}
-			admittedCount++
 		}
-		c.admitMove(j)
-		unsentBytes += j.move.unsentBytes
 	}
 }
 
-func (c *Cell) admitMove(j *job) {
+// linkUsage sums the moves that are capturing or sending.
+type linkUsage struct {
+	moveCount, pausedCount int
+	pausedBytes            int64
+}
+
+func (u *linkUsage) addMove(m *move) {
+	u.moveCount++
+	if m.isPaused {
+		u.pausedCount++
+		u.pausedBytes += m.unsentBytes
+	}
+}
+
+// isConverging reports whether a pre-copy is worth its bytes. It is wasted on a
+// job that rewrites its state about as fast as the link carries it.
+func (c *Cell) isConverging(j *job) bool {
+	linkTime := j.move.unsentBytes * 1000 / max(1, c.budget.reading.LinkRate)
+	return 2*estimateDirtyBytes(j, j.granted.power*linkTime) <= j.move.unsentBytes
+}
+
+func (c *Cell) admitMove(j *job, isPrecopy bool) {
 	c.visitJob(j)
 	c.dropCommit(j)
 	c.queuedMoveCount--
-	m := j.move
-	m.isAdmitted, m.unsentBytes = true, c.estimateUnsentBytes(j)
-	// A copy is wasted on a job that rewrites its state about as fast as the link carries it.
-	linkTime := m.unsentBytes * 1000 / max(1, c.budget.reading.LinkRate)
-	isConverging := 2*estimateDirtyBytes(j, j.granted.power*linkTime) <= m.unsentBytes
-	c.beginRound(j, ledger.NeedsObject(j.task.Spec) && isConverging)
+	j.move.isAdmitted = true
+	c.beginRound(j, isPrecopy)
 	c.advanceJob(j)
 }
 
@@ -142,6 +160,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 			return j.task.Spec.StateBytes
 		}
 	}
+	c.visitJob(j)
 	return estimateDirtyBytes(j, j.workDone-j.checkpointedWork)
 }
 
