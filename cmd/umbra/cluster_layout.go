@@ -70,7 +70,8 @@ func newRecoverCommand() *cobra.Command {
 		Long: `Force a shard's recovery from one replica. Decisions that this replica lacks are
 lost, so choose the one with the highest index in "umbra cluster status --json".
 Stop every other server that has a replica of the shard, run this, start this
-server, and only then start or replace the others.`,
+server, and only then start or replace the others. As after a restore, the agents
+keep their data until "umbra backup report" and "umbra backup finish".`,
 		Example: "  umbra cluster recover --shard 0 --accept-data-loss --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
 	}
 	var config server.Config

@@ -25,7 +25,7 @@ func newTokenCommand() *cobra.Command {
 
 func newTokenCreateCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "create tenant|approver|publisher|operator NAME", Short: "Print a new token for a tenant or a named holder", Args: cobra.ExactArgs(2),
+		Use: "create tenant|approver|publisher|operator|monitor NAME", Short: "Print a new token for a tenant or a named holder", Args: cobra.ExactArgs(2),
 		Example: "  umbra token create approver alice --lifetime 90d",
 	}
 	var lifetime time.Duration

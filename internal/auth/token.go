@@ -32,6 +32,8 @@ const (
 	RolePublisher Role = "publisher"
 	// RoleOperator administers the cluster and acts for any tenant.
 	RoleOperator Role = "operator"
+	// RoleMonitor reads metrics.
+	RoleMonitor Role = "monitor"
 	// RoleJoin obtains the certificate of Claims.Join, once.
 	RoleJoin Role = "join"
 )

@@ -65,8 +65,9 @@ func selectStreamType(method grpc.StreamDesc) connect.StreamType {
 // newCallContext adds the metadata and the peer that a grpc-go handler expects.
 func newCallContext(ctx context.Context) context.Context {
 	call, _ := connect.CallInfoForServerContext(ctx)
-	transport, _ := connecthttp.ServerInfoForContext(ctx)
-	ctx = peer.NewContext(ctx, &peer.Peer{AuthInfo: newTLSInfo(*transport.TLS())})
+	if transport, _ := connecthttp.ServerInfoForContext(ctx); transport.TLS() != nil {
+		ctx = peer.NewContext(ctx, &peer.Peer{AuthInfo: newTLSInfo(*transport.TLS())})
+	}
 	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": call.RequestHeader().Values("Authorization")})
 }
 

@@ -3,6 +3,7 @@
 // The port is split by ALPN. gRPC libraries offer only "h2", and reach grpc-go,
 // which takes half the CPU of a handler behind net/http. Browsers and curl also
 // offer "http/1.1", and reach net/http over the best version that they offer.
+// So does a client that offers only "h2" and whose first request is not gRPC.
 // A service is written once, against grpc-go's generated interface, and is
 // served on both with the same interceptors.
 package gateway
@@ -71,7 +72,13 @@ func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
 	g.clientServer = g.newGRPCServer(MaxRequestBytes)
 	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes)
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	// To net/http, a replayedConn looks unencrypted.
+	protocols.SetUnencryptedHTTP2(true)
 	g.httpServer = &http.Server{
+		Protocols: &protocols,
 		Handler:           g.mux,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * time.Minute,
@@ -169,7 +176,11 @@ func (g *Gateway) dispatchConnection(tcpConnection net.Conn) {
 	case len(state.PeerCertificates) > 0:
 		g.nodeQueue.push(connection)
 	default:
-		g.clientQueue.push(connection)
+		if replayed, isPlainHTTP := sniffProtocol(connection); isPlainHTTP {
+			g.httpQueue.push(replayed)
+		} else {
+			g.clientQueue.push(replayed)
+		}
 	}
 }
 
@@ -188,7 +199,11 @@ type establishedTLS struct {
 }
 
 func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return connection, newTLSInfo(connection.(*tls.Conn).ConnectionState()), nil
+	secured := connection
+	if replayed, isReplayed := connection.(*replayedConn); isReplayed {
+		secured = replayed.Conn
+	}
+	return connection, newTLSInfo(secured.(*tls.Conn).ConnectionState()), nil
 }
 
 func newTLSInfo(state tls.ConnectionState) credentials.TLSInfo {

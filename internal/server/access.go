@@ -25,6 +25,7 @@ const (
 	roleApprover
 	rolePublisher
 	roleOperator
+	roleMonitor
 	roleJoin
 	roleServer
 	roleAgent
@@ -52,7 +53,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.v1.OutputService/":            taskWriters,
 	"/umbra.v1.TenantService/GetTenant":   taskWriters,
 	"/umbra.v1.TenantService/":            roleOperator,
-	"/umbra.v1.TokenService/GetIdentity":  taskReaders | rolePublisher,
+	"/umbra.v1.TokenService/GetIdentity":  taskReaders | rolePublisher | roleMonitor,
 	"/umbra.v1.TokenService/":             roleOperator,
 	"/umbra.v1.FleetService/":             roleOperator,
 	"/umbra.v1.PolicyService/":            roleOperator,
@@ -76,7 +77,7 @@ var allowedRoles = map[string]roleSet{
 var (
 	tokenRoles = map[auth.Role]roleSet{
 		auth.RoleTenant: roleTenant, auth.RoleApprover: roleApprover, auth.RolePublisher: rolePublisher,
-		auth.RoleOperator: roleOperator, auth.RoleJoin: roleJoin,
+		auth.RoleOperator: roleOperator, auth.RoleMonitor: roleMonitor, auth.RoleJoin: roleJoin,
 	}
 	nodeRoles = map[pki.Role]roleSet{pki.RoleServer: roleServer, pki.RoleAgent: roleAgent, pki.RoleHardware: roleHardware}
 )

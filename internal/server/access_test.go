@@ -41,9 +41,10 @@ var expectedAccess = map[string]string{
 	"publisher": "PublishTelemetry GetIdentity",
 	"operator": "TaskService ArtifactService OutputService TenantService TokenService FleetService PolicyService " +
 		"ClusterService BackupService TelemetryService",
+	"monitor":  "GetIdentity",
 	"join":     "Join",
-	"server":   "PeerService ControlService",
-	"agent":    "AgentService Renew",
+	"server":   "PeerService ControlService SnapshotService",
+	"agent":    "AgentService InputService Renew",
 	"hardware": "PublishTelemetry Renew",
 }
 
@@ -72,27 +73,29 @@ func (c *testCluster) newCaller(role string) testCaller {
 	}
 	caller.connection = requireValue(grpc.NewClient(caller.address, client.NewDialOptions(tlsConfig)...))
 	c.t.Cleanup(func() { caller.connection.Close() })
-	caller.httpClient = newHTTPClient(c.t, tlsConfig, true)
+	caller.httpClient = newHTTPClient(c.t, tlsConfig, true, true)
 	return caller
 }
 
-func newHTTPClient(t *testing.T, config *tls.Config, usesHTTP2 bool) *http.Client {
-	transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: usesHTTP2}
+func newHTTPClient(t *testing.T, config *tls.Config, offersHTTP1, offersHTTP2 bool) *http.Client {
+	transport := &http.Transport{TLSClientConfig: config.Clone(), Protocols: &http.Protocols{}}
+	transport.Protocols.SetHTTP1(offersHTTP1)
+	transport.Protocols.SetHTTP2(offersHTTP2)
 	t.Cleanup(transport.CloseIdleConnections)
 	return &http.Client{Transport: transport}
 }
 
-// callGRPC sends one empty message, and returns the code of the first answer.
-func (c testCaller) callGRPC(ctx context.Context, method string) codes.Code {
+// callGRPC sends one empty message, and returns the status of the first answer.
+func (c testCaller) callGRPC(ctx context.Context, method string) *status.Status {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream := requireValue(c.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, client.NewTokenOption(c.token)))
 	// A refusal may end the stream before these; RecvMsg then reports it.
 	_, _ = stream.SendMsg(&emptypb.Empty{}), stream.CloseSend()
 	if err := stream.RecvMsg(&emptypb.Empty{}); !errors.Is(err, io.EOF) {
-		return status.Code(err)
+		return status.Convert(err)
 	}
-	return codes.OK
+	return nil
 }
 
 func (c testCaller) sendHTTP(ctx context.Context, verb, path, contentType, body string) *http.Response {
@@ -128,23 +131,24 @@ func TestEveryMethodRefusesEveryOtherRole(t *testing.T) {
 	c := startTestCluster(t, 1, provision.Options{})
 	for role, granted := range expectedAccess {
 		caller, names := c.newCaller(role), strings.Fields(granted)
-		expectedCode, expectedText := codes.PermissionDenied, `"permission_denied"`
+		expectedCode, expectedText := codes.PermissionDenied, "may not call"
 		if role == "anonymous" {
-			expectedCode, expectedText = codes.Unauthenticated, `"unauthenticated"`
+			expectedCode, expectedText = codes.Unauthenticated, "needs the header"
 		}
 		for service, info := range c.nodes["s0"].server.gateway.GetServiceInfo() {
 			for _, method := range info.Methods {
 				path := "/" + service + "/" + method.Name
 				isAllowed := strings.HasPrefix(service, "grpc.") || slices.Contains(names, method.Name) || slices.Contains(names, service[strings.LastIndexByte(service, '.')+1:])
-				if code := caller.callGRPC(t.Context(), path); isAllowed == (code == expectedCode) || isAllowed && code == codes.Unauthenticated {
-					t.Errorf("%s calling %s over gRPC: code = %s, expected allowed=%t", role, path, code, isAllowed)
+				result := caller.callGRPC(t.Context(), path)
+				if isRefused := result.Code() == expectedCode && strings.Contains(result.Message(), expectedText); isAllowed == isRefused || isAllowed && result.Code() == codes.Unauthenticated {
+					t.Errorf("%s calling %s over gRPC: status = %v, expected allowed=%t", role, path, result, isAllowed)
 				}
 				if answer := caller.callJSON(t.Context(), path, method.IsClientStream || method.IsServerStream); isAllowed == strings.Contains(answer, expectedText) {
 					t.Errorf("%s calling %s as JSON: answer = %.200s, expected allowed=%t", role, path, answer, isAllowed)
 				}
 			}
 		}
-		for path, isAllowed := range map[string]bool{"/readyz": true, "/metrics": role == "operator" || role == "publisher", "/debug/pprof/": role == "operator"} {
+		for path, isAllowed := range map[string]bool{"/readyz": true, "/metrics": role == "operator" || role == "monitor", "/debug/pprof/": role == "operator"} {
 			response := caller.sendHTTP(t.Context(), http.MethodGet, path, "", "")
 			if response.Body.Close(); isAllowed != (response.StatusCode == http.StatusOK) {
 				t.Errorf("%s reading %s: status = %d, expected allowed=%t", role, path, response.StatusCode, isAllowed)
@@ -239,14 +243,14 @@ func TestAgentActsOnlyForItsOwnCells(t *testing.T) {
 	requireCode(t, codes.NotFound, getError(c.operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p0-c1"})))
 }
 
-func TestJSONWorksOverBothHTTPVersions(t *testing.T) {
+func TestJSONWorksWithEveryALPNOffer(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, provision.Options{})
 	const submitPath = "/umbra.v1.TaskService/SubmitTask"
 	const valid = `{"requestId": "j", "spec": {"powerWatts": 1e6, "duration": "600s", "deadline": "2000-01-01T00:00:00Z", "synthetic": {}}}`
 	caller := c.newCaller("tenant")
-	for version, usesHTTP2 := range map[int]bool{1: false, 2: true} {
-		caller.httpClient = newHTTPClient(t, requireValue(c.config.LoadTLS()), usesHTTP2)
+	for offer, version := range map[string]int{"http/1.1": 1, "h2 http/1.1": 2, "h2": 2} {
+		caller.httpClient = newHTTPClient(t, requireValue(c.config.LoadTLS()), offer != "h2", version == 2)
 		for _, test := range []struct{ body, expected string }{
 			{valid, `"OUTCOME_REJECTED"`},
 			{strings.Replace(valid, "600s", "601s", 1), `"already_exists"`},

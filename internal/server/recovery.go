@@ -14,7 +14,16 @@ import (
 // has lost its quorum for good. Transactions that this replica lacks are lost.
 // Once the server runs again, it adds the other desired replicas back as
 // learners, which discard their own state.
-func RecoverShard(ctx context.Context, config Config, shardID uint32) (err error) {
+func RecoverShard(ctx context.Context, config Config, shardID uint32) error {
+	if err := forceSoleVoter(ctx, config, shardID); err != nil {
+		return err
+	}
+	// The lost transactions may have issued epochs and task IDs, which must not be issued again.
+	return beginNewHistory(ctx, config, shardID)
+}
+
+// forceSoleVoter commits a stopped replica's whole log, and applies it to its store.
+func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err error) {
 	s, err := open(config)
 	if err != nil {
 		return err
@@ -27,10 +36,10 @@ func RecoverShard(ctx context.Context, config Config, shardID uint32) (err error
 	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.fs, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}
-	for s.listLedGroups()[shardID] == nil {
-		if !sleep(ctx, flushDelay) {
-			return ctx.Err()
+	for sleep(ctx, flushDelay) {
+		if replica := s.router.Replica(shardID); replica != nil && replica.LeaderView().Term != 0 {
+			return nil
 		}
 	}
-	return nil
+	return ctx.Err()
 }

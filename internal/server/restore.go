@@ -76,7 +76,7 @@ func beginNewHistory(ctx context.Context, config Config, shardID uint32) error {
 	if err := errors.Join(err, dataLock.Close()); err != nil {
 		return err
 	}
-	return RecoverShard(ctx, config, shardID)
+	return forceSoleVoter(ctx, config, shardID)
 }
 
 func restoreCredentials(credentialsDirectory string, source directory.Directory, name string) error {

@@ -14,7 +14,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
+	"strings"
 	"os"
 	"path/filepath"
 	"sync"
@@ -22,6 +24,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
 
@@ -207,7 +210,18 @@ func (s *Server) registerServices() {
 	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{Server: s})
 	s.router.RegisterPeerService(s.gateway)
 	s.router.RegisterAgentService(s.gateway)
-	reflection.Register(s.gateway)
+	reflection.Register(publicServices{s.gateway})
+}
+
+// publicServices leaves the services among nodes out of reflection's list.
+type publicServices struct{ *gateway.Gateway }
+
+func (p publicServices) GetServiceInfo() map[string]grpc.ServiceInfo {
+	services := p.Gateway.GetServiceInfo()
+	maps.DeleteFunc(services, func(name string, _ grpc.ServiceInfo) bool {
+		return !strings.HasPrefix(name, "umbra.v1.") && !strings.HasPrefix(name, "grpc.")
+	})
+	return services
 }
 
 // startLoop calls step at once, and then interval after each return, until the server closes.

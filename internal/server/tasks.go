@@ -29,6 +29,9 @@ func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskReq
 	if err != nil {
 		return nil, err
 	}
+	if err := s.measureInputs(ctx, tenant, spec); err != nil {
+		return nil, err
+	}
 	var shard uint32
 	if eligible := s.loadView().listEligibleShards(spec); len(eligible) > 0 {
 		shard, _ = s.selectShard(eligible)

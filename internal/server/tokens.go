@@ -32,7 +32,7 @@ var (
 	tokenIDPattern = regexp.MustCompile(`^[` + tokenIDAlphabet + `]{16}$`)
 	apiRoles       = map[auth.Role]umbrav1.Role{
 		auth.RoleTenant: umbrav1.Role_ROLE_TENANT, auth.RoleApprover: umbrav1.Role_ROLE_APPROVER,
-		auth.RolePublisher: umbrav1.Role_ROLE_PUBLISHER, auth.RoleOperator: umbrav1.Role_ROLE_OPERATOR,
+		auth.RolePublisher: umbrav1.Role_ROLE_PUBLISHER, auth.RoleOperator: umbrav1.Role_ROLE_OPERATOR, auth.RoleMonitor: umbrav1.Role_ROLE_MONITOR,
 	}
 )
 
@@ -63,7 +63,7 @@ func (s *tokenService) CreateToken(ctx context.Context, request *umbrav1.CreateT
 	}
 	switch {
 	case role == "":
-		checker.Fail("role", "must be tenant, approver, publisher or operator")
+		checker.Fail("role", "must be tenant, approver, publisher, operator or monitor")
 	case role == auth.RoleTenant:
 		checker.CheckIdentifier("tenant", request.Tenant)
 	case request.Tenant != "":

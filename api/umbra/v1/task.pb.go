@@ -235,6 +235,7 @@ const (
 	ReasonCode_REASON_CODE_RESERVATION_EXTENDED   ReasonCode = 20
 	ReasonCode_REASON_CODE_REBALANCED             ReasonCode = 21
 	ReasonCode_REASON_CODE_ADMISSION_PAUSED       ReasonCode = 22
+	ReasonCode_REASON_CODE_LEDGER_RESTORED        ReasonCode = 23
 )
 
 // Enum value maps for ReasonCode.
@@ -263,6 +264,7 @@ var (
 		20: "REASON_CODE_RESERVATION_EXTENDED",
 		21: "REASON_CODE_REBALANCED",
 		22: "REASON_CODE_ADMISSION_PAUSED",
+		23: "REASON_CODE_LEDGER_RESTORED",
 	}
 	ReasonCode_value = map[string]int32{
 		"REASON_CODE_UNSPECIFIED":            0,
@@ -288,6 +290,7 @@ var (
 		"REASON_CODE_RESERVATION_EXTENDED":   20,
 		"REASON_CODE_REBALANCED":             21,
 		"REASON_CODE_ADMISSION_PAUSED":       22,
+		"REASON_CODE_LEDGER_RESTORED":        23,
 	}
 )
 
@@ -1863,7 +1866,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\x9c\x06\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*\xbd\x06\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -1889,7 +1892,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x1eREASON_CODE_INSTANCE_RESTARTED\x10\x13\x12$\n" +
 	" REASON_CODE_RESERVATION_EXTENDED\x10\x14\x12\x1a\n" +
 	"\x16REASON_CODE_REBALANCED\x10\x15\x12 \n" +
-	"\x1cREASON_CODE_ADMISSION_PAUSED\x10\x16*\xce\x01\n" +
+	"\x1cREASON_CODE_ADMISSION_PAUSED\x10\x16\x12\x1f\n" +
+	"\x1bREASON_CODE_LEDGER_RESTORED\x10\x17*\xce\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRESOURCE_POWER\x10\x01\x12\x11\n" +

@@ -36,6 +36,8 @@ const (
 	Role_ROLE_PUBLISHER Role = 3
 	// Administers the cluster, and acts for any tenant.
 	Role_ROLE_OPERATOR Role = 4
+	// Reads /metrics.
+	Role_ROLE_MONITOR Role = 5
 )
 
 // Enum value maps for Role.
@@ -46,6 +48,7 @@ var (
 		2: "ROLE_APPROVER",
 		3: "ROLE_PUBLISHER",
 		4: "ROLE_OPERATOR",
+		5: "ROLE_MONITOR",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"ROLE_APPROVER":    2,
 		"ROLE_PUBLISHER":   3,
 		"ROLE_OPERATOR":    4,
+		"ROLE_MONITOR":     5,
 	}
 )
 
@@ -601,13 +605,14 @@ const file_umbra_v1_token_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse*g\n" +
+	"\x13RevokeTokenResponse*y\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_TENANT\x10\x01\x12\x11\n" +
 	"\rROLE_APPROVER\x10\x02\x12\x12\n" +
 	"\x0eROLE_PUBLISHER\x10\x03\x12\x11\n" +
-	"\rROLE_OPERATOR\x10\x042\xbb\x02\n" +
+	"\rROLE_OPERATOR\x10\x04\x12\x10\n" +
+	"\fROLE_MONITOR\x10\x052\xbb\x02\n" +
 	"\fTokenService\x12J\n" +
 	"\vGetIdentity\x12\x1c.umbra.v1.GetIdentityRequest\x1a\x1d.umbra.v1.GetIdentityResponse\x12J\n" +
 	"\vCreateToken\x12\x1c.umbra.v1.CreateTokenRequest\x1a\x1d.umbra.v1.CreateTokenResponse\x12G\n" +

@@ -1,0 +1,35 @@
+package server
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	c.publishCells("p0")
+	requireValue(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
+	response := c.newCaller("monitor").sendHTTP(t.Context(), http.MethodGet, "/metrics", "", "")
+	defer response.Body.Close()
+	exposition := string(requireValue(io.ReadAll(response.Body)))
+	rules, runbooks := string(requireValue(os.ReadFile("../../deploy/alerts.yml"))), string(requireValue(os.ReadFile("../../docs/runbooks.md")))
+
+	expectedSamples := []string{`umbra_api_submissions_total{outcome="rejected"} 1`, `umbra_fleet_cells{shard="0",state="lost"} 2`}
+	for _, sample := range append(expectedSamples, regexp.MustCompile(`umbra_\w+`).FindAllString(rules+runbooks, -1)...) {
+		if !strings.Contains(exposition, "\n"+sample) {
+			t.Errorf("/metrics lacks %s", sample)
+		}
+	}
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(rules, -1) {
+		if !strings.Contains(runbooks, "## "+match[1]+"\n") {
+			t.Errorf("alert %s has no runbook", match[1])
+		}
+	}
+}

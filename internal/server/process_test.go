@@ -1,0 +1,184 @@
+package server
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+)
+
+// installation runs the commands of docs/operations.md in one working directory.
+type installation struct {
+	t                 *testing.T
+	binary, directory string
+}
+
+func (i installation) newCommand(line string) *exec.Cmd {
+	command := exec.Command(i.binary, strings.Fields(line)...)
+	command.Dir, command.Stderr = i.directory, i.t.Output()
+	command.Env = append(os.Environ(), "UMBRA_CONFIG=umbra/operator.json")
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return command
+}
+
+// runCommand returns the standard output of a command that must succeed.
+func (i installation) runCommand(stdin, format string, arguments ...any) string {
+	i.t.Helper()
+	command := i.newCommand(fmt.Sprintf(format, arguments...))
+	command.Stdin = strings.NewReader(stdin)
+	output, err := command.Output()
+	if err != nil {
+		i.t.Fatalf("%v: %v", command.Args, err)
+	}
+	return string(output)
+}
+
+// startProcess returns a function that stops the process, which must then exit with status 0.
+func (i installation) startProcess(format string, arguments ...any) (stop func()) {
+	command := i.newCommand(fmt.Sprintf(format, arguments...))
+	requireCode(i.t, codes.OK, command.Start())
+	stop = sync.OnceFunc(func() {
+		if err := cmp.Or(command.Process.Signal(syscall.SIGTERM), command.Wait()); err != nil {
+			i.t.Errorf("%v: %v", command.Args, err)
+		}
+	})
+	i.t.Cleanup(stop)
+	return stop
+}
+
+func reserveAddress() string {
+	listener := requireValue(net.Listen("tcp", "127.0.0.78:0"))
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func TestInstallationFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	i := installation{t, clustertest.BuildBinary(t), t.TempDir()}
+	join := func(name, tokenArguments string) {
+		i.runCommand(i.runCommand("", "cluster join-token %s", tokenArguments), "cluster join --credentials-dir umbra/%s/credentials", name)
+	}
+	start := func(role, name, flags string) func() {
+		return i.startProcess("%s --credentials-dir umbra/%s/credentials --data-dir umbra/%[2]s/data %s", role, name, flags)
+	}
+	firstAddress := reserveAddress()
+	i.runCommand("", "cluster init --output umbra --certificate-lifetime 20s a=%s", firstAddress)
+	stopFirst := start("server", "a", "")
+	hardwareAddress, secondAddress := reserveAddress(), reserveAddress()
+	join("sensor", "hardware sensor")
+	start("simulator", "sensor", fmt.Sprintf("--platforms 1 --cells-per-platform 1 --listen %s --backplane-listen %s", hardwareAddress, reserveAddress()))
+	join("p0-c0", "agent p0-c0")
+	start("agent", "p0-c0", "--hardware "+hardwareAddress)
+
+	// The only server is replaced, so every node must learn the new address and the new authority.
+	join("b", "server b --address "+secondAddress)
+	start("server", "b", "")
+	clustertest.WaitUntil(t, "the cell is ready", func() bool { return strings.Contains(i.runCommand("", "cell list --json"), "CELL_STATE_READY") })
+	for _, step := range []string{"trust", "sign", "finish"} {
+		clustertest.WaitUntil(t, "the step "+step+" is allowed", func() bool { return i.newCommand("cluster rotate-ca "+step).Run() == nil })
+	}
+	configPath := filepath.Join(i.directory, "umbra/operator.json")
+	config := requireValue(client.LoadConfig(configPath))
+	config.Endpoints = []string{secondAddress}
+	requireCode(t, codes.OK, os.WriteFile(configPath, requireValue(json.Marshal(config)), 0o600))
+	i.runCommand("", "cluster remove-server a --successor b")
+	stopFirst()
+
+	tenant := requireValue(client.New(config, client.Options{Token: strings.TrimSpace(i.runCommand("", "token create tenant survey"))}))
+	defer tenant.Close()
+	spec := newTestSpec(100)
+	spec.Duration = durationpb.New(100 * time.Millisecond)
+	requireValue(tenant.Submit(t.Context(), "first", spec))
+	waitForState(t, tenant, "first", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+
+	own := &umbrav1.TokenInfo{}
+	requireCode(t, codes.OK, protojson.Unmarshal([]byte(i.runCommand("", "token show --json")), own))
+	i.runCommand("", "token revoke %s", own.Id)
+	if i.newCommand("cluster status").Run() == nil {
+		t.Error("the revoked token still works")
+	}
+	audit := i.newCommand("cluster audit")
+	audit.Env = append(audit.Env, "UMBRA_TOKEN="+i.runCommand("", "cluster rescue-token alice --credentials-dir umbra/b/credentials"))
+	log := string(requireValue(audit.Output()))
+	for _, expected := range []string{"operator (token " + own.Id, "CreateJoinToken", "agent/p0-c0", "RotateAuthority", "SetReplicas", "RemoveServer", "RevokeToken"} {
+		if !strings.Contains(log, expected) {
+			t.Errorf("the audit log lacks %q:\n%s", expected, log)
+		}
+	}
+}
+
+func waitForState(t *testing.T, tenant *client.Client, requestID string, expected umbrav1.TaskState) (task *umbrav1.Task) {
+	t.Helper()
+	clustertest.WaitUntil(t, fmt.Sprintf("task %s is %s", requestID, expected), func() bool {
+		task = requireValue(tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})).Task
+		return task.State == expected
+	})
+	return task
+}
+
+const stateRunning = umbrav1.TaskState_TASK_STATE_RUNNING
+
+// startShardedFleet starts two shards, each with one platform of one cell that offers 1,700 W of heat.
+func startShardedFleet(t *testing.T) *clustertest.Cluster {
+	shape := devcluster.NewShape(2, 1)
+	shape.ServerCount, shape.ShardCount = 1, 2
+	return clustertest.Start(t, shape)
+}
+
+func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
+	t.Parallel()
+	c := startShardedFleet(t)
+	requireValue(c.Tenant.Submit(t.Context(), "filler", newTestSpec(1700, "p0")))
+	const taskCount = 400
+	startedCount := 0
+	for index := range taskCount {
+		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(1))); task.State == stateRunning {
+			startedCount++
+		}
+	}
+	// Half of the tasks have the full shard as their home.
+	if startedCount < taskCount*3/4 {
+		t.Errorf("%d of %d tasks started, expected at least three quarters", startedCount, taskCount)
+	}
+}
+
+func TestPauseAdmissionAndRetirePlatform(t *testing.T) {
+	t.Parallel()
+	shape := devcluster.NewShape(2, 1)
+	shape.ServerCount = 1
+	c, ctx := clustertest.Start(t, shape), t.Context()
+	requireValue(c.RunCommand(t, "cluster", "pause"))
+	spec := newTestSpec(100)
+	spec.Cells = []string{"p0-c0"}
+	if task := requireValue(c.Tenant.Submit(ctx, "job", spec)); task.Decision.Reason.Code != umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED {
+		t.Fatalf("decision = %v, expected the reason ADMISSION_PAUSED", task.Decision)
+	}
+	requireValue(c.RunCommand(t, "cluster", "resume"))
+	source := waitForState(t, c.Tenant, "job", stateRunning).Cell
+	platform := guessPlatform(source)
+	if _, err := c.RunCommand(t, "cluster", "retire-platform", platform); err == nil {
+		t.Fatal("a platform in service was retired")
+	}
+	requireValue(c.RunCommand(t, "cluster", "drain-platform", platform))
+	clustertest.WaitUntil(t, "the job has moved", func() bool { return waitForState(t, c.Tenant, "job", stateRunning).Cell != source })
+	c.FindProcess(source).Stop()
+	clustertest.WaitUntil(t, "the platform is retired", func() bool { return getError(c.RunCommand(t, "cluster", "retire-platform", platform)) == nil })
+	requireCode(t, codes.NotFound, getError(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: source})))
+}
