@@ -56,8 +56,12 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return 0
 	}
+	prefix := "umbra: "
 	for line := range strings.Lines(describeError(err)) {
-		fmt.Fprintln(stderr, "umbra:", escapeText(strings.TrimSuffix(line, "\n")))
+		if line = strings.TrimSpace(line); line != "" {
+			fmt.Fprintln(stderr, prefix+escapeText(line))
+			prefix = "       "
+		}
 	}
 	exitCode := getExitCode(err)
 	if exitCode == exitUsage {

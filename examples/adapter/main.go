@@ -1,0 +1,129 @@
+// Command adapter connects platform hardware to a cluster, in place of the
+// simulator. The hardware's side is a JSON file like telemetry.json, which its
+// own software replaces whenever it has measured. The adapter publishes each
+// version to the servers, and serves it to the agents as their sensor.
+// docs/telemetry.md is the contract that it follows.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+const pollInterval = 100 * time.Millisecond
+
+type options struct {
+	credentialsDirectory, listenAddress, path string
+	validity                                  time.Duration
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.credentialsDirectory, "credentials-dir", "", "directory with the credentials of a hardware node")
+	flag.StringVar(&o.listenAddress, "listen", "127.0.0.1:7445", "address of the agents' sensor")
+	flag.StringVar(&o.path, "file", "telemetry.json", "the file that the hardware's software replaces")
+	flag.DurationVar(&o.validity, "validity", 5*time.Minute, "how long the file holds after it was written")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := runAdapter(ctx, o); err != nil {
+		fmt.Fprintln(os.Stderr, "adapter:", err)
+		os.Exit(1)
+	}
+}
+
+func runAdapter(ctx context.Context, o options) error {
+	node, err := pki.LoadCredentials(o.credentialsDirectory)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(&client.Config{Endpoints: node.Bundle().ServerAddresses},
+		client.Options{TLS: node.NewClientConfig(pki.ExpectRole(pki.RoleServer))})
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	listener, err := net.Listen("tcp", o.listenAddress)
+	if err != nil {
+		return err
+	}
+	latest := newLatestTelemetry()
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(node.NewPublicServerConfig(func([]string) string { return "h2" }))))
+	umbrav1.RegisterHardwareServiceServer(server, &sensor{latest: latest})
+
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, server.Stop)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { enroll.RunRenewal(ctx, node, new(net.Dialer).DialContext); return nil })
+	group.Go(func() error { publishVersions(ctx, cluster, latest); return nil })
+	pollFile(ctx, o, latest)
+	return group.Wait()
+}
+
+// pollFile stores each new version of the file. Its validity counts from when
+// it was written, so telemetry goes stale if the hardware's software stops.
+func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
+	incarnation, sequence := uint64(time.Now().UnixMicro()), uint64(0)
+	var previous os.FileInfo
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		info, err := os.Stat(o.path)
+		if err != nil || os.SameFile(info, previous) && info.ModTime().Equal(previous.ModTime()) && info.Size() == previous.Size() {
+			continue
+		}
+		previous = info
+		request := &umbrav1.PublishTelemetryRequest{}
+		content, err := os.ReadFile(o.path)
+		if err == nil {
+			err = protojson.Unmarshal(content, request)
+		}
+		if err != nil {
+			slog.Error("keeping the previous telemetry", "path", o.path, "error", err)
+			continue
+		}
+		sequence++
+		request.Incarnation, request.Sequence, request.ValidUntil = incarnation, sequence, timestamppb.New(info.ModTime().Add(o.validity))
+		latest.store(request)
+	}
+}
+
+// publishVersions resends the newest version until it commits. The client fails over and backs off.
+func publishVersions(ctx context.Context, cluster *client.Client, latest *latestTelemetry) {
+	for ctx.Err() == nil {
+		request, replaced := latest.load()
+		if request != nil {
+			attemptCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
+			_, err := cluster.Telemetry.PublishTelemetry(attemptCtx, request)
+			cancel()
+			if err != nil && ctx.Err() == nil {
+				slog.Error("publication failed", "sequence", request.Sequence, "error", err)
+			}
+			if client.IsRetryable(err) || status.Code(err) == codes.DeadlineExceeded {
+				continue
+			}
+		}
+		select {
+		case <-replaced:
+		case <-ctx.Done():
+		}
+	}
+}
