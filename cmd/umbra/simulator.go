@@ -83,8 +83,8 @@ func runSimulator(command *cobra.Command, options simulatorFlags) error {
 		return newUsageError("--backplane-listen is %s, which agents cannot dial: pass --backplane-advertise", options.backplaneListenAddress)
 	}
 	config.BackplaneAddress = cmp.Or(config.BackplaneAddress, backplaneListener.Addr().String())
-	config.Telemetry, config.Logger = cluster.Telemetry, slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
+	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	config.Logger.Info("serving", "address", apiListener.Addr().String(), "backplane_address", config.BackplaneAddress, "cell_count", config.Fleet.CountCells())
 	go enroll.RunRenewal(command.Context(), node, new(net.Dialer).DialContext)
-	return simulator.Serve(command.Context(), config, node, apiListener, backplaneListener)
+	return simulator.Serve(command.Context(), config, node, cluster, apiListener, backplaneListener)
 }

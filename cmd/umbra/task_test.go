@@ -51,6 +51,7 @@ func TestClientCommandsOnACluster(t *testing.T) {
 	t.Run("limits and explain", testLimitsAndExplain)
 	t.Run("drain", testDrain)
 	t.Run("tenants", testTenants)
+	t.Run("revoked operator", testRevokedOperator)
 }
 
 func testSubmitAndWait(t *testing.T) {
@@ -180,4 +181,16 @@ func testTenants(t *testing.T) {
 		}
 	})
 	expectCommand(t, "tenant list --csv", 0, `"'=new",1,0,0,0,`)
+}
+
+func testRevokedOperator(t *testing.T) {
+	created := &umbrav1.CreateTokenResponse{}
+	if err := protojson.Unmarshal([]byte(expectCommand(t, "token create operator former --json", 0)), created); err != nil {
+		t.Fatal(err)
+	}
+	expectCommand(t, "token revoke -- "+created.Info.Id, 0)
+	t.Setenv("UMBRA_TOKEN", created.Token)
+	clustertest.WaitUntil(t, "the simulator refuses the token", func() bool {
+		return executeCommand(t, "", "limit", "set", "--target", "p0", "--power-factor", "1").exitCode == exitDenied
+	})
 }

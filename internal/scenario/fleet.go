@@ -12,6 +12,9 @@ import (
 // MaxCellCount is the largest fleet that a scenario may describe.
 const MaxCellCount = 1_000_000
 
+// MaxCellWatts is the highest limit that the telemetry API accepts.
+const MaxCellWatts = 100_000
+
 // Fleet is the first line of a scenario. Cell limits include the safety share.
 //
 // Platforms are named p0, p1, ... and cells p0-c0, p0-c1, ... A cell's index is
@@ -116,12 +119,12 @@ func (f *Fleet) Validate() error {
 	err := errors.Join(
 		checkRange("platforms", float64(f.Platforms), 1, MaxCellCount),
 		checkRange("cells_per_platform", float64(f.CellsPerPlatform), 1, MaxCellCount),
-		checkPositive("cell_power_watts", f.CellPowerWatts, maxWatts),
-		checkPositive("cell_heat_watts", f.CellHeatWatts, maxWatts),
+		checkPositive("cell_power_watts", f.CellPowerWatts, MaxCellWatts),
+		checkPositive("cell_heat_watts", f.CellHeatWatts, MaxCellWatts),
 		checkRange("safety_power_watts", f.SafetyPowerWatts, 0, f.CellPowerWatts),
 		checkRange("safety_heat_watts", f.SafetyHeatWatts, 0, f.CellHeatWatts),
-		checkRange("backplane_bits_per_second", f.BackplaneBitsPerSecond, 1000, 1e15),
-		checkRange("transfer_heat_watts", f.TransferHeatWatts, 0, maxWatts),
+		checkRange("backplane_bits_per_second", f.BackplaneBitsPerSecond, 1000, 1e13),
+		checkRange("transfer_heat_watts", f.TransferHeatWatts, 0, MaxCellWatts),
 		checkRange("approval_threshold_watts", f.ApprovalThresholdWatts, 0, maxWatts),
 	)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 const (
 	maxPublicationCells     = 128
 	maxPublicationsInFlight = 64
+	maxForecastSteps        = 256
 	// The timeout of a publication doubles after each failure in a row. The first
 	// value is short enough to leave a silent leader within the 2 s target, and
 	// the last to publish within 5 s of a quorum's return.
@@ -115,7 +116,7 @@ func (s *Simulator) takePublication() publication {
 	var forecast []scenario.Step
 	for i, cellIndex := range taken.cellIndexes {
 		if i == 0 || !s.model.HaveEqualLimits(cellIndex, taken.cellIndexes[i-1]) {
-			forecast = delayRises(s.model.GetForecast(cellIndex, now.Sub(s.startTime)))
+			forecast = fitForecast(delayRises(s.model.GetForecast(cellIndex, now.Sub(s.startTime))))
 		}
 		taken.request.Cells = append(taken.request.Cells, s.newTelemetry(cellIndex, forecast))
 		taken.changeTimes = append(taken.changeTimes, s.cells[cellIndex].changeTime)
@@ -139,6 +140,17 @@ func delayRises(forecast []scenario.Step) []scenario.Step {
 		}
 	}
 	return delayed
+}
+
+// fitForecast lowers a forecast to what the API accepts, because one refused
+// cell fails its whole publication. Steps past the last one lower that one.
+func fitForecast(forecast []scenario.Step) []scenario.Step {
+	highest := scenario.Limits{PowerMilliwatts: 1000 * scenario.MaxCellWatts, HeatMilliwatts: 1000 * scenario.MaxCellWatts}
+	for i, step := range forecast {
+		kept := &forecast[min(i, maxForecastSteps-1)]
+		kept.Limits = getLowerLimits(getLowerLimits(kept.Limits, step.Limits), highest)
+	}
+	return forecast[:min(len(forecast), maxForecastSteps)]
 }
 
 func getLowerLimits(a, b scenario.Limits) scenario.Limits {

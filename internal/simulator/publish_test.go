@@ -49,3 +49,15 @@ func TestPublishedForecastNeverExceedsTheSensedLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestFitForecastFoldsItsTailIntoTheLowestLimit(t *testing.T) {
+	forecast := make([]scenario.Step, 2*maxForecastSteps)
+	for i := range forecast {
+		forecast[i] = scenario.Step{Start: time.Duration(i), Limits: scenario.Limits{PowerMilliwatts: 1e12, HeatMilliwatts: int64(1000 - i%300)}}
+	}
+	fitted := fitForecast(forecast)
+	expected := scenario.Step{Start: maxForecastSteps - 1, Limits: scenario.Limits{PowerMilliwatts: 1000 * scenario.MaxCellWatts, HeatMilliwatts: 701}}
+	if last := fitted[len(fitted)-1]; last != expected {
+		t.Errorf("last step = %v, expected %v", last, expected)
+	}
+}

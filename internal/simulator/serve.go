@@ -12,16 +12,19 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
 
 // Serve runs a simulator until ctx ends. On apiListener it serves agents, which
 // present their certificates, and operators, who present their tokens. It sets
-// config.AuthorizeCell and config.AuthorizeOperator.
-func Serve(ctx context.Context, config Config, node *pki.Credentials, apiListener, backplaneListener net.Listener) error {
-	config.AuthorizeCell = AuthorizeAgent
-	config.AuthorizeOperator = newOperatorCheck(auth.NewVerifier(node.Bundle().TokenPublicKey))
+// config.AuthorizeCell, config.AuthorizeOperator and config.Telemetry.
+func Serve(ctx context.Context, config Config, node *pki.Credentials, cluster *client.Client, apiListener, backplaneListener net.Listener) error {
+	config.AuthorizeCell = authorizeAgent
+	config.AuthorizeOperator = newOperatorCheck(auth.NewVerifier(node.Bundle().TokenPublicKey), cluster)
+	config.Telemetry = cluster.Telemetry
 	simulator, err := New(config)
 	if err != nil {
 		return err
@@ -44,8 +47,8 @@ func Serve(ctx context.Context, config Config, node *pki.Credentials, apiListene
 	return <-serveError
 }
 
-// AuthorizeAgent returns an error unless the caller's certificate is that of an agent of cell.
-func AuthorizeAgent(ctx context.Context, cell string) error {
+// authorizeAgent returns an error unless the caller's certificate is that of an agent of cell.
+func authorizeAgent(ctx context.Context, cell string) error {
 	identity, ok := pki.GetCallerIdentity(ctx)
 	if !ok {
 		return status.Error(codes.Unauthenticated, "the call requires an agent's certificate")
@@ -56,9 +59,11 @@ func AuthorizeAgent(ctx context.Context, cell string) error {
 	return nil
 }
 
-// newOperatorCheck verifies tokens without the servers, because faults are
-// injected and observed while there is no quorum. It does not see revocations.
-func newOperatorCheck(verifier *auth.Verifier) func(context.Context) error {
+const revocationCheckTimeout = 250 * time.Millisecond
+
+// newOperatorCheck verifies a token itself, because faults are injected and
+// observed while the servers are down. It asks them only whether it is revoked.
+func newOperatorCheck(verifier *auth.Verifier, cluster *client.Client) func(context.Context) error {
 	return func(ctx context.Context) error {
 		var token string
 		if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) == 1 {
@@ -70,6 +75,11 @@ func newOperatorCheck(verifier *auth.Verifier) func(context.Context) error {
 		}
 		if claims.Role != auth.RoleOperator {
 			return status.Errorf(codes.PermissionDenied, "the token's role is %s, expected %s", claims.Role, auth.RoleOperator)
+		}
+		ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
+		defer cancel()
+		if _, err := cluster.WithToken(token).Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{}); status.Code(err) == codes.Unauthenticated {
+			return err
 		}
 		return nil
 	}
