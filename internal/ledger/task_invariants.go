@@ -156,16 +156,18 @@ func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task
 		return fmt.Errorf("checkpoint sequence=%d output_count=%d after sequence=%d output_count=%d: %w",
 			content.Sequence, checkpoint.OutputCount, previous.GetContent().GetSequence(), previous.GetOutputCount(), ErrVersionMismatch)
 	}
-	if !HasData(content) {
-		if HasData(previous.GetContent()) && !IsFinished(task) {
-			return fmt.Errorf("a checkpoint without data replaces one with data: %w", ErrMalformed)
-		}
+	if !HasData(content) && HasData(previous.GetContent()) && !IsFinished(task) {
+		return fmt.Errorf("a checkpoint without data replaces one with data: %w", ErrMalformed)
+	}
+	// A finished task needs its result, but no longer its state.
+	needsState := !IsFinished(task) && len(content.StateTree) > 0
+	if !needsState && len(content.ResultTree) == 0 {
 		return nil
 	}
 	// checkCopies counts the copies of the object that stores the content.
 	for _, object := range transaction.Objects {
 		if object.Id == task.Id && !object.Deleted && CompareVersions(object.Content, content) == 0 &&
-			bytes.Equal(object.Content.StateTree, content.StateTree) && bytes.Equal(object.Content.ResultTree, content.ResultTree) {
+			(!needsState || bytes.Equal(object.Content.StateTree, content.StateTree)) && bytes.Equal(object.Content.ResultTree, content.ResultTree) {
 			return nil
 		}
 	}

@@ -76,7 +76,7 @@ func restoreTask(now, backupTime int64, old *ledgerpb.Task, jump uint64) *ledger
 	if isAwaitingApproval(task) {
 		addDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, getCause(task))
 	} else {
-		decideWithCause(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED})
+		decideWithCause(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED})
 	}
 	task.Epoch += jump
 	task.Revision += jump
