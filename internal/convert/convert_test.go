@@ -67,9 +67,12 @@ func TestToLedgerSpecNamesTheInvalidField(t *testing.T) {
 		{"exec.command", func(s *spec) { setExec(s) }},
 		{"exec.command", func(s *spec) { setExec(s, "echo", "a\x00") }},
 		{"exec.env", func(s *spec) { setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_EPOCH": "9"} }},
+		{"exec.env", func(s *spec) { setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_CHECKPOINTS": "never"} }},
 		{"output_paths", func(s *spec) { setExec(s, "true").OutputPaths = []string{"a/../../b"} }},
 		{"output_paths", func(s *spec) { setExec(s, "true").OutputPaths = []string{"/b"} }},
-		{"inputs.path", func(s *spec) { setExec(s, "true").Inputs = []*umbrav1.Input{{Artifact: "a"}, {Artifact: "b", Path: "./a/b"}} }},
+		{"inputs.path", func(s *spec) {
+			setExec(s, "true").Inputs = []*umbrav1.Input{{Artifact: "a"}, {Artifact: "b", Path: "./a/b"}}
+		}},
 	} {
 		invalid := newSpec()
 		test.modify(invalid)

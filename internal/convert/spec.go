@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -125,7 +126,11 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 		c.checkNoNUL("spec.exec.command", argument)
 	}
 	for _, name := range slices.Sorted(maps.Keys(exec.Env)) {
-		if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") {
+		if name == jobapi.CheckpointModeVariable {
+			if mode := exec.Env[name]; mode != jobapi.AutomaticCheckpoints && mode != jobapi.ExplicitCheckpoints {
+				c.Fail("spec.exec.env", "has %s=%.100q, expected %s or %s", name, mode, jobapi.AutomaticCheckpoints, jobapi.ExplicitCheckpoints)
+			}
+		} else if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") {
 			c.Fail("spec.exec.env", "has the name %.100q; a name is not empty, has no '=' and does not start with UMBRA_", name)
 		}
 		c.checkNoNUL("spec.exec.env", name+exec.Env[name])

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/grpc/codes"
+
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
@@ -16,6 +18,7 @@ func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
 	c := startTestCluster(t, 1, provision.Options{})
 	c.publishCells("p0")
 	requireValue(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
+	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(t.Context(), "job", newTestSpec(1))))
 	response := c.newCaller("monitor").sendHTTP(t.Context(), http.MethodGet, "/metrics", "", "")
 	defer response.Body.Close()
 	exposition := string(requireValue(io.ReadAll(response.Body)))
