@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	minChunkSize = 16 << 10
+	minChunkSize = 4 << 10
 	maxChunkSize = 1 << 20
-	// targetChunkCount keeps a manifest near 256 KiB until maxChunkSize is reached.
-	targetChunkCount = 8192
 	// segmentSize is the part of a file that one worker captures or restores.
 	segmentSize = 4 << 20
 )
 
 // chooseChunkSize returns the chunk size for a tree of treeBytes whose previous
-// version used previousSize (0 if there is none). Small chunks waste less on the
-// edges of a modified range; large ones keep the manifest and the index small.
-// A new size invalidates every stored chunk, so the previous one is kept until
-// the tree has grown fourfold.
+// version used previousSize (0 if there is none).
+//
+// A version costs about one chunk per modified range, for the range's edges, and
+// one digest per chunk, for the manifest. With a handful of ranges the sum is least
+// near the square root of 8*treeBytes: 16 KiB for 20 MB, 512 KiB for 20 GB. A new
+// size invalidates every stored chunk, so it must be four times the previous one.
 func chooseChunkSize(treeBytes, previousSize int64) int64 {
 	size := int64(minChunkSize)
-	for size < maxChunkSize && size*targetChunkCount < treeBytes {
+	for size < maxChunkSize && size*size < 8*treeBytes {
 		size *= 2
 	}
 	if size < 4*previousSize {

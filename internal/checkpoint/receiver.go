@@ -18,6 +18,7 @@ const (
 	// sender can cause.
 	batchDuration = 10 * time.Millisecond
 	requestWindow = 4
+	minBatchBytes = 16 << 10
 	// maxBatchChunks keeps a request for tiny files within one frame.
 	maxBatchChunks = 4096
 
@@ -193,7 +194,7 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 
 // chooseBatchSize returns the number of bytes to request at once.
 func chooseBatchSize(limiter *Limiter) int {
-	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minChunkSize), maxFrameBytes))
+	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minBatchBytes), maxFrameBytes))
 }
 
 func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk) error {

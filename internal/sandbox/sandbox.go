@@ -190,6 +190,16 @@ func (s *Sandbox) Resume() {
 	s.updateOrder(func() { s.order.PauseNumber = 0 })
 }
 
+// HasFailed reports whether the command has ended other than with success.
+func (s *Sandbox) HasFailed() bool {
+	select {
+	case <-s.done:
+		return s.exit != Exit{}
+	default:
+		return false
+	}
+}
+
 // Wait returns once every process of the sandbox is gone.
 func (s *Sandbox) Wait() Exit {
 	<-s.done

@@ -6,12 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
+
+const logSaveTimeout = 5 * time.Second
 
 // instance implements [driver.Instance].
 //
@@ -89,6 +92,8 @@ func (i *instance) awaitExit() {
 	var err error
 	if exit == (driver.Exit{}) {
 		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
+	} else {
+		i.saveLogsForRetry()
 	}
 	// One step, so that no Pause returns the declared outputs before the exit is known.
 	_ = i.gate.runUnpaused(i.ctx, func() error { // fails only after Stop
@@ -103,6 +108,16 @@ func (i *instance) awaitExit() {
 	})
 }
 
+// saveLogsForRetry commits the logs of a failed attempt with the previous state.
+// The result of an attempt is kept only if it is the last.
+func (i *instance) saveLogsForRetry() {
+	if task := i.job.Task; task.FailedAttempts+1 < task.Spec.MaxAttempts {
+		ctx, cancel := context.WithTimeout(i.ctx, logSaveTimeout)
+		defer cancel()
+		_ = i.job.Host.RequestCheckpoint(ctx) // the exit matters more than its logs
+	}
+}
+
 func (i *instance) SetPowerShare(share float64) { i.sandbox.SetShare(share) }
 
 func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error) {
@@ -113,7 +128,7 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	for _, pipe := range i.logs {
 		pipe.drain()
 	}
-	i.points.recordPause()
+	i.points.recordPause(i.sandbox.HasFailed())
 	return i.outputs.takeStaged(), nil
 }
 

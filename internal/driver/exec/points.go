@@ -68,11 +68,12 @@ func (p *consistentPoints) leave() {
 	p.waitingCount--
 }
 
-// recordPause is called once the job has stopped.
-func (p *consistentPoints) recordPause() {
+// recordPause is called once the job has stopped. What a failed job leaves is no
+// state to resume from.
+func (p *consistentPoints) recordPause(hasFailed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wasConsistentAtPause = !p.isExplicit || p.waitingCount > 0
+	p.wasConsistentAtPause = !hasFailed && (!p.isExplicit || p.waitingCount > 0)
 }
 
 func (p *consistentPoints) isConsistent() bool {
