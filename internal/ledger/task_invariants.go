@@ -112,9 +112,14 @@ func (s *State) checkReservation(transaction *ledgerpb.Transaction, cellName str
 func checkEpoch(old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
-	case IsFinished(task):
-		if task.Status == ledgerpb.Status_STATUS_SUCCEEDED && !wasStarted {
+	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
+		if !wasStarted {
 			return fmt.Errorf("succeeded without an instance: %w", ErrEpochMismatch)
+		}
+	case IsFinished(task):
+		// The transaction may fence the instance before it finds that the task cannot go on.
+		if wasStarted && task.Epoch > old.Epoch {
+			expectedEpoch++
 		}
 	case wasStarted != IsStarted(task):
 		expectedEpoch++

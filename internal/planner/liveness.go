@@ -171,8 +171,6 @@ func (c *custodian) decideOrReject(now int64, task *ledgerpb.Task, reason umbrav
 		c.planner.decide(now, task, reason)
 		return
 	}
-	// A finished task commits nothing more, and keeps the epoch of its last instance.
-	task.Epoch = c.state.Task(task.Id).Epoch
 	c.planner.rejectExpired(now, task, cause{reason: reason})
 }
 

@@ -25,5 +25,6 @@ func copyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 		Name: cell.Name, Platform: cell.Platform, Agent: cell.Agent, Liveness: cell.Liveness,
 		Incarnation: cell.Incarnation, Draining: cell.Draining, Telemetry: cell.Telemetry,
 		Limits: cell.Limits, TelemetryStale: cell.TelemetryStale, Deleted: cell.Deleted,
+		Reconciliation: cell.Reconciliation,
 	}
 }
