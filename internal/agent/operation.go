@@ -25,7 +25,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationStart:
 		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
 	case core.OperationCapture:
-		result.Content, result.Outputs, err = c.getWorkspace(operation.ID).capture(ctx, operation)
+		err = c.getWorkspace(operation.ID).capture(ctx, operation, &result)
 	case core.OperationStop:
 		err = c.getWorkspace(operation.ID).remove()
 	case core.OperationReplicate:

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -41,6 +42,7 @@ type workspace struct {
 	instance driver.Instance
 	// resumePoint is the last version that was restored, or captured in a consistent state.
 	resumePoint checkpoint.Version
+	resumeWork  int64
 
 	// Guarded by the cell's mutex.
 	answeredTicket uint64
@@ -137,7 +139,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrJobFailed, c.name, c.agent.ExecUnavailable)
 		}
 	}
-	w.job.Task = task
+	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
 	if w.instance, err = jobDriver.Start(ctx, w.job); err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
 	}
@@ -173,42 +175,49 @@ func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Co
 	return restored, err
 }
 
-// capture stores a version of the directories. It returns the newly staged outputs even if it fails.
-func (w *workspace) capture(ctx context.Context, operation *core.Operation) (*ledgerpb.Content, []*umbrav1.Output, error) {
+// capture stores a version of the directories. It fills in result even if it fails.
+func (w *workspace) capture(ctx context.Context, operation *core.Operation, result *core.Result) (err error) {
 	c, task, isPrecopy := w.cell, operation.Task, operation.Purpose == core.PurposePrecopy
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
-	resume := sync.OnceFunc(w.instance.Resume)
+	pausedAt := time.Now()
+	resume := sync.OnceFunc(func() {
+		w.instance.Resume()
+		if task.Spec.Exec != nil {
+			result.PausedTime = time.Since(pausedAt).Milliseconds()
+		}
+	})
 	defer resume()
-	outputs, err := w.instance.Pause(ctx, operation.WorkDone)
-	if err != nil {
-		return nil, outputs, err
+	if result.Outputs, err = w.instance.Pause(ctx, operation.WorkDone); err != nil {
+		return err
 	}
 	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result, OnRead: resume}
+	savedWork := operation.WorkDone
 	switch cooperating, isCooperating := w.instance.(driver.Cooperating); {
 	case operation.Purpose == core.PurposeResult:
 	case isCooperating && !cooperating.IsStateConsistent():
-		request.RepeatStateOf = new(w.resumePoint)
+		request.RepeatStateOf, savedWork = new(w.resumePoint), w.resumeWork
 	default:
 		request.State = w.state
 	}
 	if isPrecopy {
 		resume()
 	} else if request.Metadata, err = json.Marshal(snapshotLabel{
-		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: operation.WorkDone, OutputCount: operation.OutputCount + uint64(len(outputs)),
+		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: savedWork, OutputCount: operation.OutputCount + uint64(len(result.Outputs)),
 	}); err != nil {
-		return nil, outputs, err
+		return err
 	}
 	snapshot, err := c.store.Capture(ctx, request)
 	if err != nil {
-		return nil, outputs, err
+		return err
 	}
 	if !isPrecopy {
-		w.resumePoint = snapshot.Version
+		w.resumePoint, w.resumeWork, result.UnsavedWork = snapshot.Version, savedWork, operation.WorkDone-savedWork
 	}
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
-	return describeSnapshot(snapshot), outputs, nil
+	result.Content = describeSnapshot(snapshot)
+	return nil
 }
 
 func (w *workspace) remove() error {

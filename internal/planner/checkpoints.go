@@ -156,15 +156,29 @@ func (c *custodian) prepareReplicas(transaction *ledgerpb.Transaction, object *l
 }
 
 func (c *custodian) retireObject(now int64, object *ledgerpb.Object) {
-	content := object.Content
-	if len(content.GetResultTree()) == 0 {
+	if len(object.Content.GetResultTree()) == 0 {
 		object.Deleted = true
 		return
 	}
+	object.ExpiresAt = now + c.getObjectRetention()
+	// A checkpoint must be stored whole by the transaction that acknowledges it. Repair releases its state afterwards.
+	if ledger.CompareVersions(object.Content, c.state.Object(object.Id).Content) == 0 || len(object.Content.StateTree) == 0 {
+		releaseState(object)
+	}
+}
+
+// releaseState leaves only the result in object, a mutable record of a finished task.
+func releaseState(object *ledgerpb.Object) {
+	content := object.Content
 	object.Content = &ledgerpb.Content{
 		Epoch: content.Epoch, Sequence: content.Sequence, ResultTree: content.ResultTree, ResultBytes: content.ResultBytes,
 	}
-	object.ReservedBytes, object.ExpiresAt = content.ResultBytes, now+c.getObjectRetention()
+	object.ReservedBytes = content.ResultBytes
+}
+
+// hasObsoleteState reports whether the object stores the state of a finished task.
+func hasObsoleteState(object *ledgerpb.Object) bool {
+	return object.ExpiresAt != 0 && len(object.Content.GetStateTree()) > 0
 }
 
 func (c *custodian) getObjectRetention() int64 {

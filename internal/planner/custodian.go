@@ -41,6 +41,8 @@ type custodian struct {
 	isEvacuationDue bool
 	// penalizedUntil holds the cells that recently failed a transfer.
 	penalizedUntil map[string]int64
+	// diskFaultUntil holds the cells that recently could not write to their own disk.
+	diskFaultUntil map[string]int64
 	// moveRetryTimes holds the tasks whose move recently failed or found no target.
 	moveRetryTimes map[uint64]int64
 }
@@ -54,6 +56,7 @@ func newCustodian(p *Planner) *custodian {
 		artifactBytes:    map[string]int64{},
 		heartbeats:       map[string]int64{},
 		penalizedUntil:   map[string]int64{},
+		diskFaultUntil:   map[string]int64{},
 		moveRetryTimes:   map[uint64]int64{},
 	}
 }
@@ -154,12 +157,14 @@ func (c *custodian) countObject(object *ledgerpb.Object, sign int) {
 func (c *custodian) becomeLeader(now int64) {
 	clear(c.heartbeats)
 	clear(c.penalizedUntil)
+	clear(c.diskFaultUntil)
 	c.leaderSince, c.lastScan = now, now
 }
 
 func (c *custodian) tick(now int64) {
 	if now >= c.lastScan+scanInterval {
 		c.scanLiveness(now)
+		maps.DeleteFunc(c.diskFaultUntil, func(_ string, endTime int64) bool { return endTime <= now })
 		maps.DeleteFunc(c.moveRetryTimes, func(_ uint64, retryTime int64) bool { return retryTime <= now })
 		c.lastScan, c.isEvacuationDue = now, true
 	}

@@ -210,8 +210,8 @@ func TestEvacuationQueuesJobsInRescueOrder(t *testing.T) {
 
 	moving := slices.DeleteFunc(d.state.Tasks(), func(task *pb.Task) bool { return task.Move == nil })
 	slices.SortFunc(moving, func(a, b *pb.Task) int { return int(a.Move.Attempt) - int(b.Move.Attempt) })
-	if len(moving) != 4 || moving[0].Id != critical || moving[1].Id != small {
-		t.Errorf("moving tasks = %v, expected 4, led by tasks %d and %d", moving, critical, small)
+	if len(moving) != 8 || moving[0].Id != critical || moving[1].Id != small {
+		t.Errorf("moving tasks = %v, expected 8, led by tasks %d and %d", moving, critical, small)
 	}
 }
 
@@ -429,5 +429,79 @@ func TestFenceAfterDeadlineRejectsWithoutDeferring(t *testing.T) {
 	}
 	if !slices.Equal(outcomes, []umbrav1.Outcome{umbrav1.Outcome_OUTCOME_REJECTED}) {
 		t.Errorf("outcomes of task %d = %v, expected only a rejection", id, outcomes)
+	}
+}
+
+func newReplicaFailureReport(cell string, id uint64, failedCell string) *pb.Report {
+	return &pb.Report{Cell: cell, Kind: &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: id, FailedCell: failedCell}}}
+}
+
+func TestUnreachableReplicasAreReplacedOnlyWhenCommitWaits(t *testing.T) {
+	d := newDataPlane(t, 3, 3)
+	id := d.submit("p0-c0")
+	d.checkpoint(id)
+	holders := d.listHolders(id)
+	silentPlatform := holders[len(holders)-1][:2]
+	d.silencePlatform(silentPlatform)
+	d.advance(minute)
+	if actual := d.listHolders(id); len(d.state.Object(id).Replicas) != 3 || !slices.Equal(actual, holders) {
+		t.Fatalf("replicas during an outage = %v, expected the holders %v", d.state.Object(id).Replicas, holders)
+	}
+
+	d.report(newReplicaFailureReport("p0-c0", id, ""), pb.Refusal_REFUSAL_NONE)
+	d.checkpoint(id)
+
+	actual := d.listHolders(id)
+	if len(actual) != 3 || slices.ContainsFunc(actual, func(name string) bool { return name[:2] == silentPlatform }) {
+		t.Errorf("holders = %v, expected 3 outside %s", actual, silentPlatform)
+	}
+}
+
+func TestCellWithDiskFaultGetsNoJobWithDataUntilItExpires(t *testing.T) {
+	d := newDataPlane(t, 2, 1)
+	d.report(newReplicaFailureReport("p0-c0", d.submit("p0-c0"), "p0-c0"), pb.Refusal_REFUSAL_NONE)
+	spec := &pb.Spec{
+		Power: 1e5, MinPower: 1e5, Duration: hour, MaxDuration: hour, MaxAttempts: 1, Deadline: d.now + 10*hour,
+		Priority: umbrav1.Priority_PRIORITY_STANDARD, StateBytes: 1e6, Platforms: []string{"p0"},
+	}
+	task := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "t", RequestId: "r", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
+	if task.Status != pb.Status_STATUS_PENDING {
+		t.Fatalf("status during the fault = %v, expected pending", task.Status)
+	}
+	d.advance(minute)
+	if task = d.state.Task(task.Id); !ledger.IsStarted(task) {
+		t.Errorf("status after the fault = %v, expected started", task.Status)
+	}
+}
+
+func TestEvacuationSpreadsMovesAndPostponesRepairs(t *testing.T) {
+	d := newDataPlane(t, 4, 4)
+	var ids []uint64
+	for range 12 {
+		ids = append(ids, d.submit("p0-c0"))
+	}
+	d.publish("p0-c0", true)
+	moveCounts := map[string]int{}
+	for remainingCount := len(ids); remainingCount > 0; remainingCount-- {
+		for _, id := range ids {
+			if slices.ContainsFunc(d.state.Object(id).Replicas, (*pb.Replica).GetFetching) {
+				t.Fatalf("object %d is being repaired while %d jobs wait to move", id, remainingCount)
+			}
+		}
+		id := ids[slices.IndexFunc(ids, func(id uint64) bool { return d.state.Task(id).Move != nil })]
+		moveCounts[d.state.Task(id).Move.Target[:2]]++
+		d.checkpoint(id)
+	}
+	if min(moveCounts["p1"], moveCounts["p2"], moveCounts["p3"]) < 3 {
+		t.Errorf("moves by target platform = %v, expected about 4 each", moveCounts)
+	}
+	for range ids {
+		d.advance(5 * second)
+		for _, id := range ids {
+			d.completeFetches(id)
+		}
+	}
+	if count := d.state.Cell("p0-c0").ObjectCount(); count != 0 {
+		t.Errorf("copies left on the source = %d, expected 0", count)
 	}
 }

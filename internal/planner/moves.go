@@ -99,7 +99,7 @@ func (c *custodian) transferOwnership(transaction *ledgerpb.Transaction, task *l
 	fenceInstance(now, task)
 	task.Cell = move.Target
 	task.Reservation = slices.DeleteFunc(slices.Clone(move.Reservation), func(segment *ledgerpb.Segment) bool { return segment.End <= now })
-	c.planner.decide(now, task, move.Reason)
+	c.decideOrReject(now, task, move.Reason)
 	return nil
 }
 

@@ -99,6 +99,8 @@ func (c *custodian) repairObject(now int64, id uint64) {
 	case c.state.IsReconciling():
 	case getExpiry(old) <= now:
 		object.Deleted = true
+	case hasObsoleteState(old):
+		releaseState(object)
 	case c.isUnrecoverable(old, task):
 		failed := copyTask(task)
 		finishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
@@ -146,7 +148,7 @@ func (c *custodian) isSettled(object *ledgerpb.Object) bool {
 		}
 		holders = append(holders, replica.Cell)
 	}
-	return len(holders) <= ledger.RequiredCopies && c.state.AreSufficientHolders(holders, "")
+	return !hasObsoleteState(object) && len(holders) <= ledger.RequiredCopies && c.state.AreSufficientHolders(holders, "")
 }
 
 // planReplicas updates the replicas of object, a mutable record, for task, which
@@ -156,21 +158,18 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 	if ledger.IsStarted(task) {
 		ownCell = task.Cell
 	}
-	isInUse := func(replica *ledgerpb.Replica) bool {
-		return replica.Cell == ownCell || slices.Contains(task.GetMove().GetChain(), replica.Cell)
-	}
 	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
-		if !isInUse(replica) && !ledger.IsDurable(c.state.Cell(replica.Cell).Record) {
+		if !isInUse(task, replica) && !ledger.IsDurable(c.state.Cell(replica.Cell).Record) {
 			replica.Retiring, replica.Fetching = true, false
 		}
-		return !isInUse(replica) && (!c.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
+		return !isInUse(task, replica) && (!c.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
 	})
 	if task.GetMove() == nil {
 		c.addMissingReplicas(now, object, task, ownCell)
 		c.releaseSurplusReplicas(object, ownCell)
 	}
 	c.sortReplicas(object, ownCell)
-	return c.admitFetches(object, isInUse)
+	return c.admitFetches(object, task)
 }
 
 // sortReplicas groups the replicas by platform, that of ownCell first. A chain
@@ -246,7 +245,7 @@ func (c *custodian) releaseSurplusReplicas(object *ledgerpb.Object, ownCell stri
 
 // admitFetches lets the replicas that lack the content fetch it. It reports
 // whether one of them waits for its platform's bandwidth.
-func (c *custodian) admitFetches(object *ledgerpb.Object, isInUse func(*ledgerpb.Replica) bool) (isWaiting bool) {
+func (c *custodian) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
 	canFetch := ledger.HasData(object.Content) && c.hasConnectedHolder(object)
 	for _, replica := range object.Replicas {
 		if replica.Verified || replica.Retiring || !canFetch || !c.isConnected(replica.Cell) {
@@ -255,7 +254,7 @@ func (c *custodian) admitFetches(object *ledgerpb.Object, isInUse func(*ledgerpb
 		}
 		platform := c.findPlatformOf(replica.Cell)
 		switch {
-		case replica.Fetching || isInUse(replica):
+		case replica.Fetching || isInUse(task, replica):
 			replica.Fetching = true
 		case c.yieldsToMoves(object):
 		case platform.fetchCount < maxFetchesPerPlatform:
@@ -286,22 +285,39 @@ func (c *custodian) recordCopy(now int64, cellName string, report *ledgerpb.Copy
 	return c.commitObject(now, object)
 }
 
-// replaceFailedReplica retires a replica that cannot store the object, if another cell can.
+// replaceFailedReplica retires a replica that cannot store the object, so that
+// another is designated. A report without a cell retires the unreachable ones.
+// They are left alone until a commit waits for them, because a link outage would
+// otherwise have every copy on its platform rebuilt at once.
 func (c *custodian) replaceFailedReplica(now int64, cellName string, report *ledgerpb.ReplicaFailureReport) *ledgerpb.Result {
 	old, task := c.state.Object(report.ObjectId), c.state.Task(report.ObjectId)
-	if ledger.FindReplica(old, cellName) == nil || ledger.FindReplica(old, report.FailedCell) == nil {
+	if ledger.FindReplica(old, cellName) == nil || report.FailedCell != "" && ledger.FindReplica(old, report.FailedCell) == nil {
 		return refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cells %q and %q are not both replicas of object %d",
 			cellName, report.FailedCell, report.ObjectId)
 	}
-	c.penalizedUntil[report.FailedCell] = now + penaltyDuration
-	if ledger.IsStarted(task) && (task.Cell == report.FailedCell || task.Move != nil) {
-		return &ledgerpb.Result{}
+	if report.FailedCell != "" {
+		c.penalizedUntil[report.FailedCell] = now + penaltyDuration
+	}
+	if report.FailedCell == cellName {
+		c.diskFaultUntil[cellName] = now + diskFaultDuration
 	}
 	object := proto.CloneOf(old)
-	failed := ledger.FindReplica(object, report.FailedCell)
-	failed.Retiring, failed.Fetching = true, false
+	for _, replica := range object.Replicas {
+		isFailed := replica.Cell == report.FailedCell || !c.isConnected(replica.Cell)
+		if isFailed && !isInUse(task, replica) {
+			replica.Retiring, replica.Fetching = true, false
+		}
+	}
+	if proto.Equal(object, old) {
+		return &ledgerpb.Result{}
+	}
 	c.planReplicas(now, object, task)
 	return c.commitObject(now, object)
+}
+
+// isInUse reports whether task, which may be nil, runs on the replica or moves through it.
+func isInUse(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return ledger.IsStarted(task) && replica.Cell == task.Cell || slices.Contains(task.GetMove().GetChain(), replica.Cell)
 }
 
 func (c *custodian) commitObject(now int64, object *ledgerpb.Object) *ledgerpb.Result {

@@ -9,8 +9,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// penaltyDuration is for how many milliseconds a cell that failed a transfer is avoided.
-const penaltyDuration = 30_000
+// Durations, in milliseconds.
+const (
+	// penaltyDuration is for how long a cell that failed a transfer is the last choice for a copy.
+	penaltyDuration = 30_000
+	// diskFaultDuration is for how long a cell that could not write to its disk gets no job with data.
+	diskFaultDuration = 10_000
+)
 
 // computeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
@@ -35,6 +40,9 @@ func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 		return true
 	}
 	name := cell.Record.Name
+	if _, hasFault := c.diskFaultUntil[name]; hasFault && task.Cell != name {
+		return false
+	}
 	if object := c.state.Object(task.Id); object != nil {
 		isRestorable := task.Cell == name && ledger.IsStarted(task) ||
 			!c.state.IsReconciling() && (!ledger.HasData(object.Content) || c.hasConnectedHolder(object))

@@ -26,6 +26,8 @@ type commit struct {
 	// replicas is the object's replicas when replication began; nil before that,
 	// and when it must be repeated.
 	replicas []*ledgerpb.Replica
+	// probeAt is when the planner is next told that replication is slow.
+	probeAt  int64
 	receipts []*ledgerpb.Receipt
 	// bytesSent is what this version cost the source, and priorBytes what the earlier rounds of its move did.
 	bytesSent, priorBytes int64
@@ -62,7 +64,7 @@ func (c *Cell) advanceCommit(j *job) {
 		return
 	}
 	if j.operation != nil {
-		c.cancelStaleReplication(j)
+		c.superviseReplication(j)
 		return
 	}
 	if !c.isDue(j, j.retry.retryAt) {
@@ -83,7 +85,6 @@ func (c *Cell) advanceCommit(j *job) {
 // observeAcknowledgement drops what Task.Checkpoint covers.
 func (c *Cell) observeAcknowledgement(j *job) {
 	acknowledged := j.task.Checkpoint
-	j.checkpointedWork = acknowledged.GetWorkDone()
 	if stagedCount := j.outputCount - acknowledged.GetOutputCount(); stagedCount < uint64(len(j.outputs)) {
 		j.outputs = j.outputs[uint64(len(j.outputs))-stagedCount:]
 	}
@@ -110,7 +111,7 @@ func (c *Cell) chooseCommit(j *job) {
 		j.commit = &commit{purpose: PurposeRequested}
 	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
 	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) || !c.isDue(j, j.checkpointAt):
-	case j.workDone == j.checkpointedWork:
+	case j.workDone == j.capturedWork:
 		j.scheduleCheckpoint(c.now, 8)
 		j.wakeBy(j.checkpointAt)
 	default:
@@ -134,6 +135,7 @@ func (c *Cell) startCapture(j *job) {
 	j.lastSequence++
 	k.content = &ledgerpb.Content{Epoch: j.epoch, Sequence: j.lastSequence}
 	k.workDone, k.ticket = j.workDone, j.requestTicket
+	j.capturedWork = j.workDone
 	if j.exit != nil {
 		k.workDone = j.exit.WorkDone
 	}
@@ -150,9 +152,14 @@ func (c *Cell) startCapture(j *job) {
 
 func (c *Cell) completeCapture(j *job, result Result) {
 	k := j.commit
+	if j.granted.power > 0 {
+		c.visitJob(j)
+		j.workDone = max(k.workDone, j.workDone-j.granted.power*result.PausedTime)
+	}
 	switch result.Status {
 	case StatusOK:
 		k.content, k.outputCount, k.isCaptured = result.Content, j.outputCount, true
+		k.workDone -= result.UnsavedWork
 		if k.purpose == PurposeResult {
 			c.sealExit(j)
 		} else if k.purpose != PurposePrecopy {
@@ -201,12 +208,23 @@ func (c *Cell) startReplication(j *job) {
 	if record == nil || k.purpose != PurposeResult && isAnyFetching(record, chain) {
 		return
 	}
-	k.replicas = record.Replicas
+	k.replicas, k.probeAt = record.Replicas, c.now+k.getProbeInterval()
+	j.wakeBy(k.probeAt)
 	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: k.content, Purpose: k.purpose, Cells: chain})
 }
 
-// cancelStaleReplication stops waiting for a cell that has left the chain.
-func (c *Cell) cancelStaleReplication(j *job) {
+// getProbeInterval is short if a job or a result waits for the commit.
+func (k *commit) getProbeInterval() int64 {
+	if k.purpose == PurposePeriodic {
+		return 5_000
+	}
+	return 500
+}
+
+// superviseReplication stops waiting for a cell that has left the chain. The
+// planner learns of a silent cell sooner than a transfer times out, so a slow
+// replication asks it to replace any that it knows of. It watches moves unasked.
+func (c *Cell) superviseReplication(j *job) {
 	if j.operation.Kind != OperationReplicate || j.isCancelled {
 		return
 	}
@@ -214,6 +232,10 @@ func (c *Cell) cancelStaleReplication(j *job) {
 	if slices.ContainsFunc(j.operation.Cells, func(name string) bool { return !slices.Contains(chain, name) }) {
 		c.cancelOperation(j)
 		j.commit.replicas = nil
+	} else if k := j.commit; !k.isPartOfMove() && c.isDue(j, k.probeAt) {
+		c.reportReplicaFailure(j.id, "")
+		k.probeAt = c.now + k.getProbeInterval()
+		j.wakeBy(k.probeAt)
 	}
 }
 

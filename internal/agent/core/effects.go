@@ -125,6 +125,11 @@ type Result struct {
 	Content *ledgerpb.Content
 	// Outputs lists the outputs that a capture found newly staged, even if it then failed.
 	Outputs []*umbrav1.Output
+	// UnsavedWork is the part of a capture's WorkDone that its state does not cover,
+	// because the job has chosen an earlier point to resume from.
+	UnsavedWork int64
+	// PausedTime is for how long a capture kept a program from running.
+	PausedTime int64
 	// Receipts holds one entry for each member of a chain that verified the version.
 	Receipts []*ledgerpb.Receipt
 	// BytesSent counts the bytes that a replication sent to its first hop.

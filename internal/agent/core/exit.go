@@ -1,6 +1,9 @@
 package core
 
 import (
+	"fmt"
+	"time"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -9,9 +12,10 @@ import (
 const (
 	// agentExitCode is the exit code of an instance that the agent ends.
 	agentExitCode = -1
-	// After maxLocalFailures consecutive disk faults, an instance that has not
-	// started or cannot store its result is reported as interrupted.
-	maxLocalFailures = 6
+	// After this many consecutive disk faults, an instance that cannot start, or
+	// cannot store its result, is reported as interrupted. They take about 1 s and 20 s.
+	maxStartFailures  = 5
+	maxResultFailures = 11
 )
 
 // NotifyExit records that a driver instance has ended by itself.
@@ -29,6 +33,24 @@ func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, exitCode int32, failu
 		c.exitInstance(j, exit)
 	}
 	j.wakeAt = 0
+}
+
+// endCompletedWork handles an instance that has done the work that its task
+// requested. A synthetic job succeeds. A program is ended only if its reservation
+// has run out and cannot be extended; the planner would do so too, but without its logs.
+func (c *Cell) endCompletedWork(j *job) {
+	spec, ledgerTime := j.task.Spec, c.getLedgerTime()
+	if spec.Exec == nil {
+		c.exitInstance(j, &ledgerpb.ExitReport{})
+		return
+	}
+	isAtLimit := j.workDone >= spec.Power*spec.MaxDuration || ledgerTime+progressInterval >= spec.Deadline
+	if isAtLimit && !j.isPausedForMove() && ledger.SumWork(j.task.Reservation, ledgerTime, Never) == 0 {
+		c.exitInstance(j, &ledgerpb.ExitReport{
+			ExitCode: agentExitCode,
+			Failure:  fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(spec.MaxDuration)*time.Millisecond),
+		})
+	}
 }
 
 // exitInstance ends an instance, and begins to commit its result.
@@ -95,7 +117,7 @@ func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
 // carries on; one that depends on the disk to proceed is eventually given up.
 func (c *Cell) recordLocalFailure(j *job, message string) {
 	j.retry.recordFailure(c.now)
-	if j.phase != phaseRunning && j.retry.failureCount >= maxLocalFailures {
+	if count := j.retry.failureCount; j.phase == phaseStarting && count >= maxStartFailures || j.phase == phaseExited && count >= maxResultFailures {
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: message, Interrupted: true})
 	} else {
 		c.reportFailedCell(j, c.config.Name)

@@ -63,9 +63,9 @@ type instance struct {
 	outputs                []*umbrav1.Output
 	outputCount            uint64
 	unannouncedOutputCount int
-	// checkpointedWork is the work that the last acknowledged checkpoint covers.
-	checkpointedWork int64
-	checkpointAt     int64
+	// capturedWork is the work at the last capture.
+	capturedWork int64
+	checkpointAt int64
 	// The job waits for a checkpoint while requestTicket exceeds answeredTicket.
 	requestTicket, answeredTicket uint64
 
@@ -121,9 +121,8 @@ func (c *Cell) advanceJob(j *job) {
 	if j.phase == phaseStarting {
 		c.startInstance(j)
 	}
-	if j.phase == phaseRunning && j.task.Spec.Exec == nil && j.workDone >= getRequestedWork(j.task) {
-		j.workDone = getRequestedWork(j.task)
-		c.exitInstance(j, &ledgerpb.ExitReport{})
+	if j.phase == phaseRunning && j.workDone >= getRequestedWork(j.task) {
+		c.endCompletedWork(j)
 	}
 	if j.phase >= phaseRunning {
 		c.followMove(j)
@@ -167,7 +166,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 		restored := j.task.Checkpoint
 		j.instance = instance{
 			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
-			workDone: restored.GetWorkDone(), workTime: c.now, checkpointedWork: restored.GetWorkDone(),
+			workDone: restored.GetWorkDone(), workTime: c.now, capturedWork: restored.GetWorkDone(),
 			lastSequence: restored.GetContent().GetSequence(), outputCount: restored.GetOutputCount(),
 			progressAt: c.now + firstProgressDelay,
 		}

@@ -161,7 +161,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 		}
 	}
 	c.visitJob(j)
-	return estimateDirtyBytes(j, j.workDone-j.checkpointedWork)
+	return estimateDirtyBytes(j, j.workDone-j.task.Checkpoint.GetWorkDone())
 }
 
 // estimateDirtyBytes returns how much of its state the job rewrites while it does work.

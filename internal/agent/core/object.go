@@ -246,9 +246,7 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	case !o.isCancelled:
 		o.retry.recordFailure(c.now)
 		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
-			c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{ReplicaFailure: &ledgerpb.ReplicaFailureReport{
-				ObjectId: o.id, FailedCell: c.config.Name,
-			}}})
+			c.reportReplicaFailure(o.id, c.config.Name)
 		}
 	}
 }

@@ -105,10 +105,14 @@ func (c *Cell) reportFailedCell(j *job, name string) {
 			Instance: j.identify(), MoveAttempt: j.move.attempt, FailedCell: name,
 		}}})
 	} else if j.retry.failureCount > 0 {
-		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{ReplicaFailure: &ledgerpb.ReplicaFailureReport{
-			ObjectId: j.id, FailedCell: name,
-		}}})
+		c.reportReplicaFailure(j.id, name)
 	}
+}
+
+func (c *Cell) reportReplicaFailure(objectID uint64, failedCell string) {
+	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_ReplicaFailure{
+		ReplicaFailure: &ledgerpb.ReplicaFailureReport{ObjectId: objectID, FailedCell: failedCell},
+	}})
 }
 
 // scheduleWorkWake makes the job due when its work ends, and reports its

@@ -767,9 +767,10 @@ func (x *CopyReport) GetVerified() bool {
 // ReplicaFailureReport states that a replica repeatedly fails to store an
 // object, for example because its disk is full, and asks for another one.
 type ReplicaFailureReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ObjectId      uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
-	FailedCell    string                 `protobuf:"bytes,2,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	// Empty if a transfer is only slow, which asks to replace the unreachable replicas.
+	FailedCell    string `protobuf:"bytes,2,opt,name=failed_cell,json=failedCell,proto3" json:"failed_cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
