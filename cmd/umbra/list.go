@@ -45,12 +45,12 @@ func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], h
 // printCSV prints items as RFC 4180 CSV.
 func printCSV[Item any](destination io.Writer, items iter.Seq2[Item, error], headers []any, formatRow func(Item) []any) error {
 	output := bufio.NewWriter(destination)
-	output.WriteString(formatCSVRecord(headers))
+	fmt.Fprint(output, formatCSVRecord(headers))
 	for item, err := range items {
 		if err != nil {
 			return errors.Join(err, output.Flush())
 		}
-		output.WriteString(formatCSVRecord(formatRow(item)))
+		fmt.Fprint(output, formatCSVRecord(formatRow(item)))
 	}
 	return output.Flush()
 }

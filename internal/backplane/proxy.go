@@ -96,7 +96,7 @@ func (p *Proxy) serveConnection(ctx context.Context, client net.Conn) {
 	relay := func(reader, writer net.Conn, source, target Endpoint) {
 		// The end of one direction is passed on, and leaves the other open.
 		err := p.copyBytes(ctx, reader, writer, source, target)
-		if tcp, ok := writer.(*net.TCPConn); err != io.EOF || !ok || tcp.CloseWrite() != nil {
+		if tcp, ok := writer.(*net.TCPConn); !errors.Is(err, io.EOF) || !ok || tcp.CloseWrite() != nil {
 			cancel()
 		}
 	}

@@ -93,7 +93,9 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 			break
 		}
 	}
-	slices.SortFunc(cells, func(a, b *umbrav1.Cell) int { return cmp.Or(compareNames(a.Platform, b.Platform), compareNames(a.Name, b.Name)) })
+	slices.SortFunc(cells, func(a, b *umbrav1.Cell) int {
+		return cmp.Or(compareNames(a.Platform, b.Platform), compareNames(a.Name, b.Name))
+	})
 	for _, cell := range cells {
 		summary.Rows = append(summary.Rows, []any{
 			cell.Name, cell.Platform, cell.State, cell.InEclipse, cell.SafetyAlarm, cell.TelemetryStale,

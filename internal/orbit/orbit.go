@@ -127,10 +127,13 @@ func (e Elements) bisectTransition(before, after time.Time, wasInShadow bool) ti
 	return after
 }
 
+func computeMeanMotion(semiMajorAxisKm float64) float64 {
+	return math.Sqrt(gravitationalParameter / (semiMajorAxisKm * semiMajorAxisKm * semiMajorAxisKm))
+}
+
 // GenerateWalker returns a Walker delta constellation of circular orbits at
 // 550 km and 53 degrees, with about as many planes as satellites in a plane.
 func GenerateWalker(satelliteCount int) []Elements {
-	const semiMajorAxis = earthRadiusKm + 550
 	planeCount := int(math.Ceil(math.Sqrt(float64(satelliteCount))))
 	satellites := make([]Elements, satelliteCount)
 	for i := range satellites {
@@ -141,7 +144,7 @@ func GenerateWalker(satelliteCount int) []Elements {
 			Inclination:   53 * radiansPerDegree,
 			AscendingNode: 2 * math.Pi * float64(i%planeCount) / float64(planeCount),
 			MeanAnomaly:   2 * math.Pi * float64(i) / float64(satelliteCount),
-			MeanMotion:    math.Sqrt(gravitationalParameter / (semiMajorAxis * semiMajorAxis * semiMajorAxis)),
+			MeanMotion:    computeMeanMotion(earthRadiusKm + 550),
 		}
 	}
 	return satellites

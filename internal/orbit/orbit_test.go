@@ -66,12 +66,12 @@ func TestShadowMatchesPublishedSamples(t *testing.T) {
 // its ascending node, to first order in J2. Lengths are in kilometers and angles in degrees.
 func newMeanElements(epoch time.Time, semiMajorAxis, eccentricity, inclination, node, perigee, trueAnomaly float64) Elements {
 	sinSquared := math.Pow(math.Sin(inclination*radiansPerDegree), 2)
-	oblateness := 1.5 * j2 * math.Pow(earthRadiusKm/semiMajorAxis, 2)
+	oblateness := 1.5 * j2 * earthRadiusKm * earthRadiusKm / (semiMajorAxis * semiMajorAxis)
 	meanAxis := semiMajorAxis * (1 - oblateness*sinSquared)
 	return Elements{
 		Epoch: epoch, Inclination: inclination * radiansPerDegree, AscendingNode: node * radiansPerDegree, Eccentricity: eccentricity,
 		ArgumentOfPerigee: perigee * radiansPerDegree, MeanAnomaly: trueAnomaly*radiansPerDegree - 2*eccentricity*math.Sin(trueAnomaly*radiansPerDegree),
-		MeanMotion: math.Sqrt(gravitationalParameter/math.Pow(meanAxis, 3)) * (1 + oblateness*(1-1.5*sinSquared)),
+		MeanMotion: computeMeanMotion(meanAxis) * (1 + oblateness*(1-1.5*sinSquared)),
 	}
 }
 
@@ -93,7 +93,7 @@ func TestTransitionsMatchNumericalIntegration(t *testing.T) {
 
 func TestEquatorialEclipseAtEquinoxMatchesGeometry(t *testing.T) {
 	const radiusKm = 7000.0
-	meanMotion := math.Sqrt(gravitationalParameter / math.Pow(radiusKm, 3))
+	meanMotion := computeMeanMotion(radiusKm)
 	// At the March equinox the Sun is at right ascension 0, where this orbit starts.
 	elements := Elements{Epoch: parseTime(t, "2027-03-20T20:25:00Z"), MeanMotion: meanMotion}
 	period := time.Duration(2 * math.Pi / meanMotion * 1e9)
@@ -108,7 +108,7 @@ func TestSunSynchronousOrbitKeepsItsAngleToTheSun(t *testing.T) {
 	// so it has eclipses only around the June solstice. Without J2 it would have them in December too.
 	elements := Elements{
 		Epoch: parseTime(t, "2027-03-20T20:25:00Z"), Inclination: 98.6 * radiansPerDegree, AscendingNode: 90 * radiansPerDegree,
-		MeanMotion: math.Sqrt(gravitationalParameter / math.Pow(earthRadiusKm+800, 3)),
+		MeanMotion: computeMeanMotion(earthRadiusKm + 800),
 	}
 	for _, days := range []int{0, 184, 275} {
 		from := elements.Epoch.AddDate(0, 0, days)

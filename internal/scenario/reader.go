@@ -8,8 +8,12 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math"
 	"os"
 	"path/filepath"
+	"reflect"
+	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/textfile"
@@ -63,7 +67,7 @@ func NewReader(source io.Reader, name string) (*Reader, error) {
 	reader := &Reader{name: name, scanner: bufio.NewScanner(textfile.NewReader(source)), closer: io.NopCloser(nil)}
 	reader.scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
 	line, err := reader.readLine()
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		return nil, fmt.Errorf("%s: the file is empty, expected a fleet line", name)
 	}
 	if err == nil {
@@ -79,7 +83,7 @@ func NewReader(source io.Reader, name string) (*Reader, error) {
 // end event is an error, because it may have been truncated.
 func (r *Reader) Next() (Event, error) {
 	line, err := r.readLine()
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		if r.order.ended {
 			return nil, io.EOF
 		}
@@ -103,7 +107,7 @@ func (r *Reader) Events() iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		for {
 			event, err := r.Next()
-			if err == io.EOF || !yield(event, err) || err != nil {
+			if errors.Is(err, io.EOF) || !yield(event, err) || err != nil {
 				return
 			}
 		}
@@ -222,12 +226,32 @@ func parseEvent(line []byte) (Event, error) {
 }
 
 func decodeStrictly(line []byte, target any) error {
-	decoder := json.NewDecoder(bytes.NewReader(line))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
+	decode := func(line []byte) error {
+		decoder := json.NewDecoder(bytes.NewReader(line))
+		decoder.DisallowUnknownFields()
+		return decoder.Decode(target)
+	}
+	err := decode(line)
+	if _, isTypeError := errors.AsType[*json.UnmarshalTypeError](err); isTypeError {
+		err = decode(integerFieldPattern.ReplaceAllFunc(line, rewriteWholeNumber))
+	}
+	if err != nil {
 		return describeJSONError(err)
 	}
 	return nil
+}
+
+var integerFieldPattern = regexp.MustCompile(`"(platforms|cells_per_platform|state_bytes|weight)"\s*:\s*[-+.\deE]+`)
+
+// rewriteWholeNumber spells 2e7 and 20000000.0 as 20000000. JSON has one type
+// of number, but encoding/json decodes only the last form into an integer.
+func rewriteWholeNumber(field []byte) []byte {
+	key, number, _ := strings.Cut(string(field), ":")
+	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	if err != nil || value != math.Trunc(value) {
+		return field
+	}
+	return fmt.Appendf(nil, "%s:%.0f", key, value)
 }
 
 // describeJSONError rewrites the errors of encoding/json that name Go types.
@@ -237,10 +261,17 @@ func describeJSONError(err error) error {
 			return fmt.Errorf("the line is a JSON %s, expected an object", typeError.Value)
 		}
 		field := typeError.Field[strings.LastIndex(typeError.Field, ".")+1:]
-		return fmt.Errorf("%s is a JSON %s, expected %s", field, typeError.Value, typeError.Type)
+		return fmt.Errorf("%s is a JSON %s, expected %s", field, typeError.Value, describeKind(typeError.Type.Kind()))
 	}
 	if _, ok := errors.AsType[*json.SyntaxError](err); ok {
 		return fmt.Errorf("expected one JSON object on each line: %w", err)
 	}
 	return errors.New(strings.TrimPrefix(err.Error(), "json: "))
+}
+
+func describeKind(kind reflect.Kind) string {
+	return map[reflect.Kind]string{
+		reflect.Int: "a whole number", reflect.Int64: "a whole number", reflect.Float64: "a number", reflect.Bool: "true or false",
+		reflect.String: "a string", reflect.Slice: "an array of strings", reflect.Struct: "an object",
+	}[kind]
 }

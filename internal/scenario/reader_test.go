@@ -66,6 +66,7 @@ func TestSavedVariantsReadAsTheCleanFile(t *testing.T) {
 		"CR":              strings.ReplaceAll(sampleScenario, "\n", "\r"),
 		"byte order mark": "\ufeff" + sampleScenario,
 		"blank lines":     "\n" + strings.ReplaceAll(sampleScenario, "\n", " \n\n  "),
+		"whole numbers":   strings.NewReplacer(`"platforms":4`, `"platforms": 4.0`, "20000000", "2e7").Replace(sampleScenario),
 		"no final break":  strings.TrimSpace(sampleScenario),
 	} {
 		fleet, events, err := parseScenario(text)
@@ -100,6 +101,7 @@ func TestReaderNamesTheLineAndTheCause(t *testing.T) {
 		{`"type":"cancel"`, `"type":"abort"`, `line 5: unknown type "abort"`},
 		{`"weight":2`, `"wieght":2`, `line 2: unknown field "wieght"`},
 		{`"power_watts":25`, `"power_watts":"25"`, "line 3: power_watts is a JSON string"},
+		{"20000000", "0.5", "line 3: state_bytes is a JSON number 0.5, expected a whole number"},
 		{`"power_watts":950,`, ``, "line 4: power_watts is 0"},
 		{`,"deadline_seconds":0`, ``, "line 4: deadline_seconds is missing"},
 		{`,"approved":false`, ``, "line 6: approved is missing"},

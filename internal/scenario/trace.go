@@ -72,9 +72,9 @@ var (
 	alibabaPriorities = map[string]string{
 		"guaranteed": PriorityCritical, "ls": PriorityStandard, "burstable": PriorityStandard, "be": PriorityBatch,
 	}
-	// wholeNumberPattern allows the ".0" that data frames add to a column with
-	// gaps. It refuses "12.000", which is 12 or 12000 depending on the locale.
-	wholeNumberPattern = regexp.MustCompile(`^(\d{1,12})([.,]00?)?$`)
+	// wholeNumberPattern allows an exponent, and the ".0" that data frames add to
+	// a column with gaps. It refuses "12.000", which is 12 or 12000 by the locale.
+	wholeNumberPattern = regexp.MustCompile(`^(\d{1,12}|\d(?:\.\d+)?[eE]\+?0?\d)([.,]00?)?$`)
 )
 
 func parseAlibabaJob(table *textfile.Table) (TraceJob, error) {
@@ -85,7 +85,7 @@ func parseAlibabaJob(table *textfile.Table) (TraceJob, error) {
 			errs = append(errs, fmt.Errorf("%s is %q, expected a whole number without separators or units", column, table.GetField(column)))
 			return 0
 		}
-		value, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only digits.
+		value, _ := strconv.ParseFloat(match[1], 64) // The pattern admits only numbers.
 		return value
 	}
 	gpuCount := parse("num_gpu")

@@ -35,7 +35,7 @@ func TestAlibabaTraceVariantsGiveTheSameJobs(t *testing.T) {
 		"tabs and CR":     strings.NewReplacer(",", "\t", "\n", "\r").Replace(sampleAlibabaTrace),
 		"title and case":  "Pods of \"May\n\n" + strings.ToUpper(header) + "\n" + strings.ToLower(rows),
 		"spaces":          strings.ReplaceAll(sampleAlibabaTrace, ",", " , "),
-		"data frame":      strings.ReplaceAll(sampleAlibabaTrace, ",110\n", ",110.0\n"),
+		"data frame":      strings.NewReplacer(",110\n", ",110.0\n", "8000", "8.00E+03").Replace(sampleAlibabaTrace),
 		"repeated header": sampleAlibabaTrace + header,
 	} {
 		actual, err := ReadAlibabaTrace(strings.NewReader(text))

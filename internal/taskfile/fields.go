@@ -54,9 +54,13 @@ func Fields() []Field {
 		{"max-duration", nil, Scalar, "`duration` up to which an overrunning job is extended",
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.MaxDuration = duration })},
 		{"deadline", nil, Scalar, "`time` by which the job must finish: 6h from now, or 2027-01-07T18:00:00Z",
-			func(t *Task, values []string) error { return t.setTime(&t.Spec.Deadline, &t.isDeadlineRelative, values[0]) }},
+			func(t *Task, values []string) error {
+				return t.setTime(&t.Spec.Deadline, &t.isDeadlineRelative, values[0])
+			}},
 		{"earliest-start", nil, Scalar, "`time` before which the job does not start",
-			func(t *Task, values []string) error { return t.setTime(&t.Spec.EarliestStart, &t.isStartRelative, values[0]) }},
+			func(t *Task, values []string) error {
+				return t.setTime(&t.Spec.EarliestStart, &t.isStartRelative, values[0])
+			}},
 		{"priority", nil, Scalar, "`class`: critical, standard or batch (default: standard)",
 			newSetter(parsePriority, func(t *Task, priority umbrav1.Priority) { t.Spec.Priority = priority })},
 		{"state", []string{"state-bytes"}, Scalar, "largest `size` of the job's state directory, such as 20GB",
