@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -19,7 +20,11 @@ const (
 	// initialSilenceTimeout is several round trips between continents, and
 	// leaves a failover after a silent partition under a second.
 	initialSilenceTimeout = 400 * time.Millisecond
-	// administrationSilenceTimeout applies to calls that wait for other servers.
+	// bulkSilenceTimeout applies to calls whose answer may be large.
+	bulkSilenceTimeout = 2 * time.Second
+	// slowLinkBytesPerSecond sets the extra time that a large request gets.
+	slowLinkBytesPerSecond = 256 << 10
+	// administrationSilenceTimeout applies to calls that wait for other servers or for cells.
 	administrationSilenceTimeout = 10 * time.Second
 	initialBackoff               = 10 * time.Millisecond
 	maxBackoff                   = time.Second
@@ -45,10 +50,7 @@ func IsRetryable(err error) bool {
 // everywhere still completes. Once every server has failed, or after overload,
 // the call waits for a random time below an exponential bound.
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	silenceTimeout := initialSilenceTimeout
-	if strings.HasPrefix(method, "/"+umbrav1.ClusterService_ServiceDesc.ServiceName) && method != umbrav1.ClusterService_GetCluster_FullMethodName {
-		silenceTimeout = administrationSilenceTimeout
-	}
+	silenceTimeout := selectSilenceTimeout(method, request)
 	ctx, cancel := c.applyRetryTimeout(ctx)
 	defer cancel()
 	var trailer metadata.MD
@@ -67,6 +69,24 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		c.pool.preferLeader(hint[0])
 	}
 	return err
+}
+
+func selectSilenceTimeout(method string, request any) time.Duration {
+	var uploadTime time.Duration
+	if message, ok := request.(proto.Message); ok && method != umbrav1.TaskService_SubmitTask_FullMethodName {
+		uploadTime = time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
+	}
+	switch {
+	case strings.Contains(method, "/List") || method == umbrav1.ClusterService_GetCluster_FullMethodName:
+		return bulkSilenceTimeout
+	case strings.HasPrefix(method, "/umbra.v1.TaskService/") || strings.HasPrefix(method, "/umbra.v1.FleetService/"):
+		return initialSilenceTimeout + uploadTime
+	case method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName:
+		// A cut must commit within seconds, so a publisher gets no extra time at first.
+		return initialSilenceTimeout
+	default:
+		return administrationSilenceTimeout + uploadTime
+	}
 }
 
 // NewStream implements grpc.ClientConnInterface. It fails over while it opens

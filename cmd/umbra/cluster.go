@@ -109,7 +109,7 @@ func newTransferLeadershipCommand() *cobra.Command {
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		request.Server = strings.Join(arguments, "")
 		response, err := cluster.Cluster.TransferLeadership(command.Context(), request)
-		return printOutcome(command, response, err, "Transferred the leadership of shard %d.", request.Shard)
+		return printOutcome(command, response, err, "%s leads shard %d.", response.GetLeader(), request.Shard)
 	})
 	return command
 }

@@ -117,27 +117,25 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 		return nil, status.Errorf(codes.FailedPrecondition, "server %.70q has no replica of shard %d", request.Server, request.Shard)
 	}
 	leader, err := s.findLeader(ctx, request.Shard)
-	if err == nil && leader != request.Server {
-		_, err = callServer(s.Server, leader, func(control serverpb.ControlServiceClient) (*umbrav1.TransferLeadershipResponse, error) {
-			return control.TransferLeadership(ctx, request)
-		})
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		leader, err = s.findLeader(ctx, request.Shard)
-	}
+	transfer, err := callServer(s.Server, leader, func(control serverpb.ControlServiceClient) (*umbrav1.TransferLeadershipResponse, error) {
+		return control.TransferLeadership(ctx, request)
+	})
 	if err != nil {
 		return nil, err
 	}
 	// The new leader becomes the preferred one, or the reconciler would undo the transfer.
-	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("shard %d to %s", request.Shard, leader))
+	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("shard %d to %s", request.Shard, transfer.Leader))
 	_, err = s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		replicas := edited.Shards[request.Shard].Replicas
-		if index := slices.Index(replicas, leader); index >= 0 {
+		if index := slices.Index(replicas, transfer.Leader); index >= 0 {
 			replicas[0], replicas[index] = replicas[index], replicas[0]
 		}
 		return nil
 	})
-	return &umbrav1.TransferLeadershipResponse{}, err
+	return transfer, err
 }
 
 // findLeader waits, for up to quorumTimeout, until a server reports that it leads the shard.

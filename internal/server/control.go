@@ -63,13 +63,22 @@ func (s *controlService) StageShard(_ context.Context, request *serverpb.StageSh
 }
 
 func (s *controlService) TransferLeadership(ctx context.Context, request *umbrav1.TransferLeadershipRequest) (*umbrav1.TransferLeadershipResponse, error) {
-	err := consensus.ErrNotLeader
-	if group := s.listLedGroups()[request.Shard]; group != nil {
-		ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
-		defer cancel()
-		err = group.TransferLeadership(ctx, request.Server)
+	group := s.listLedGroups()[request.Shard]
+	if group == nil {
+		return nil, convertConsensusError(request.Shard, consensus.ErrNotLeader)
 	}
-	return &umbrav1.TransferLeadershipResponse{}, convertConsensusError(request.Shard, err)
+	if request.Server == s.name {
+		return &umbrav1.TransferLeadershipResponse{Leader: s.name}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, membershipStepTimeout)
+	defer cancel()
+	err := group.TransferLeadership(ctx, request.Server)
+	for err == nil && group.Leader() == "" {
+		if !sleep(ctx, flushDelay) {
+			err = ctx.Err()
+		}
+	}
+	return &umbrav1.TransferLeadershipResponse{Leader: group.Leader()}, convertConsensusError(request.Shard, err)
 }
 
 func (s *controlService) CheckRestart(_ context.Context, request *umbrav1.CheckRestartRequest) (*serverpb.CheckRestartResponse, error) {

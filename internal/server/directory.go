@@ -135,7 +135,8 @@ func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err
 }
 
 // updateDirectory commits what edit makes of the current directory, whose
-// Revision it sees already incremented. edit must be idempotent, as for updateSetting.
+// Revision it sees already incremented. edit must be idempotent, as for
+// updateSetting. With an audit record it commits even if edit changes nothing.
 func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*view, error) {
 	if err := s.commitDirectory(ctx, audit, edit); err != nil {
 		return nil, err
@@ -164,7 +165,7 @@ func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 		if err := edit(edited); err != nil {
 			return err
 		}
-		if edited.HasSameContent(base) {
+		if audit == nil && edited.HasSameContent(base) {
 			return nil
 		}
 		if err := edited.Validate(); err != nil {

@@ -123,10 +123,20 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1"}}), t.Context()
 	c.publishCells("p0", "p1")
+	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
 	c.killServer("s0")
 	c.killServer("s1")
 	c.startServer("s1")
-	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10)))
+	c.waitUntilReady()
+	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{Cursor: cursor}))
+	// Three empty responses take longer than the router waits for a leader.
+	for range 3 {
+		requireValue(watch.Recv())
+	}
+	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(1e6)))
+	requireValue(c.tenant.Wait(ctx, "", c.findRequestID(1), nil))
+	for len(requireValue(watch.Recv()).Commits) == 0 {
+	}
 	c.publishCells("p1")
 	requireValue(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
 	_, err := umbrav1.NewTaskServiceClient(c.operator.Connection(1)).SubmitTask(ctx,

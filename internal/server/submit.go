@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -18,8 +19,10 @@ import (
 
 const (
 	maxBatchRequests = 4096
-	// maxBatchesInFlight is the depth of one stream's pipeline. Beyond it, flow control holds the client back.
-	maxBatchesInFlight = 64
+	// One stream's pipeline holds at most so many batches and requests, answered
+	// or not. Beyond either, flow control holds the client back.
+	maxPipelinedBatches  = 1024
+	maxPipelinedRequests = 4 * maxBatchRequests
 )
 
 // submission is one request on its way to a decision.
@@ -47,19 +50,22 @@ func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTas
 func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.SubmitTasksRequest, umbrav1.SubmitTasksResponse]) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	pending := make(chan chan *umbrav1.SubmitTasksResponse, maxBatchesInFlight)
+	pending := make(chan chan *umbrav1.SubmitTasksResponse, maxPipelinedBatches)
+	window := semaphore.NewWeighted(maxPipelinedRequests)
 	var sendErr error
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		for answer := range pending {
-			if response := <-answer; sendErr == nil {
+			response := <-answer
+			if sendErr == nil {
 				if sendErr = stream.Send(response); sendErr != nil {
 					cancel()
 				}
 			}
+			window.Release(int64(len(response.Results)))
 		}
 	})
-	receiveErr := s.receiveBatches(ctx, stream, pending)
+	receiveErr := s.receiveBatches(ctx, stream, window, pending)
 	close(pending)
 	sender.Wait()
 	if hint := s.newLeaderHint(); hint != nil {
@@ -71,7 +77,7 @@ func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.Submit
 	return receiveErr
 }
 
-func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskService_SubmitTasksServer, pending chan<- chan *umbrav1.SubmitTasksResponse) error {
+func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskService_SubmitTasksServer, window *semaphore.Weighted, pending chan<- chan *umbrav1.SubmitTasksResponse) error {
 	for {
 		batch, err := stream.Recv()
 		if err != nil {
@@ -80,6 +86,9 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		var checker convert.Checker
 		if checker.CheckCount("requests", len(batch.Requests), maxBatchRequests); checker.Err() != nil {
 			return checker.Err()
+		}
+		if err := window.Acquire(ctx, int64(len(batch.Requests))); err != nil {
+			return status.FromContextError(err).Err()
 		}
 		answer := make(chan *umbrav1.SubmitTasksResponse, 1)
 		pending <- answer

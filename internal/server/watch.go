@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -14,72 +15,139 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
-// WatchTasks interleaves the change feeds of the shards. A task has one owner,
-// so its versions stay in order. The cursor holds one sequence a shard; a shard
+// unwatchedSequence stands in a cursor for a shard that the filter cannot match.
+const unwatchedSequence = math.MaxUint64
+
+// watcher interleaves the change feeds of the shards. A task has one owner, so
+// its versions stay in order. The cursor holds one sequence a shard; a shard
 // that it lacks was added later, and is read from its start.
-func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) error {
+type watcher struct {
+	*Server
+	request *umbrav1.WatchTasksRequest
+	filter  *storepb.TaskFilter
+	stream  grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]
+
+	// mutex orders the responses, and guards sequences.
+	mutex     sync.Mutex
+	sequences []uint64
+}
+
+func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
 	ctx := stream.Context()
-	filter, err := resolveFilter(ctx, request.Filter)
-	if err != nil {
+	w := &watcher{Server: s.Server, request: request, stream: stream, sequences: make([]uint64, s.loadView().shardCount)}
+	if w.filter, err = resolveFilter(ctx, request.Filter); err != nil {
 		return err
 	}
 	if request.IncludeCells && getCaller(ctx).role != roleOperator {
 		return status.Error(codes.PermissionDenied, "include_cells requires the role operator")
 	}
-	sequences, err := s.resolveCursor(ctx, request.Cursor)
+	shards, err := w.selectShards(ctx)
 	if err != nil {
 		return err
 	}
 	if request.Cursor == "" {
-		if err := stream.Send(newWatchResponse(nil, sequences)); err != nil {
-			return err
-		}
+		err = w.startAtPresent(ctx, shards)
+	} else {
+		err = w.startAtCursor(shards)
 	}
-	var sendMutex sync.Mutex
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	for index, after := range slices.Clone(sequences) {
-		shard := uint32(index)
-		group.Go(func() error {
-			return s.router.Watch(ctx, shard, &shardpb.WatchRequest{After: after, Tasks: filter, Cells: request.IncludeCells}, func(result *shardpb.WatchResult) error {
-				commits := convertCommits(shard, result.Transactions, request.Filter)
-				sendMutex.Lock()
-				defer sendMutex.Unlock()
-				if s.isDraining.Load() || int(s.loadView().shardCount) > len(sequences) {
-					return status.Error(codes.Unavailable, "the server is stopping or a shard was added; resume from the cursor")
-				}
-				sequences[shard] = result.Sequence
-				return stream.Send(newWatchResponse(commits, sequences))
-			})
-		})
+	for _, shard := range shards {
+		group.Go(func() error { return w.followShard(ctx, shard, shards) })
 	}
 	return group.Wait()
 }
 
-// resolveCursor returns the sequence of each shard at cursor, or at the present if it is empty.
-func (s *Server) resolveCursor(ctx context.Context, cursor string) ([]uint64, error) {
-	sequences := make([]uint64, s.loadView().shardCount)
-	if cursor == "" {
-		return sequences, forEachShard(uint32(len(sequences)), func(shard uint32) error {
-			result, err := s.query(ctx, shard, &shardpb.Query{})
-			sequences[shard] = result.GetSequence()
-			return err
-		})
+// selectShards returns every shard, or the owner if the watch is of one existing task.
+func (w *watcher) selectShards(ctx context.Context) (shards []uint32, err error) {
+	if len(w.sequences) > 1 && w.filter.Tenant != "" && len(w.filter.RequestIds) == 1 && !w.request.IncludeCells {
+		key := &ledgerpb.TaskKey{Tenant: w.filter.Tenant, RequestId: w.filter.RequestIds[0]}
+		_, owner, err := w.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+		if err == nil && int(owner) >= len(w.sequences) {
+			err = errResumeWatch
+		}
+		if status.Code(err) != codes.NotFound {
+			return []uint32{owner}, err
+		}
 	}
-	data, err := base64.RawURLEncoding.DecodeString(cursor)
-	if err != nil || len(data)%8 != 0 || len(data) == 0 || len(data)/8 > len(s.shardHealth) {
-		return nil, status.Error(codes.InvalidArgument, "cursor is not the cursor of an earlier response")
+	for shard := range w.sequences {
+		shards = append(shards, uint32(shard))
 	}
-	if len(data)/8 > len(sequences) {
-		return nil, status.Errorf(codes.Unavailable, "cursor covers %d shards, and server %s knows of %d", len(data)/8, s.name, len(sequences))
+	return shards, nil
+}
+
+var errResumeWatch = status.Error(codes.Unavailable, "the server is stopping or a shard was added; resume from the cursor")
+
+func (w *watcher) startAtPresent(ctx context.Context, shards []uint32) error {
+	if err := forEachShard(uint32(len(w.sequences)), func(shard uint32) error {
+		if w.sequences[shard] = unwatchedSequence; !slices.Contains(shards, shard) {
+			return nil
+		}
+		result, err := w.query(ctx, shard, &shardpb.Query{})
+		w.sequences[shard] = result.GetSequence()
+		return err
+	}); err != nil {
+		return err
+	}
+	return w.stream.Send(newWatchResponse(nil, w.sequences))
+}
+
+func (w *watcher) startAtCursor(shards []uint32) error {
+	data, err := base64.RawURLEncoding.DecodeString(w.request.Cursor)
+	if err != nil || len(data)%8 != 0 || len(data) == 0 || len(data)/8 > directory.MaxShards {
+		return status.Error(codes.InvalidArgument, "cursor is not the cursor of an earlier response")
+	}
+	if len(data)/8 > len(w.sequences) {
+		return status.Errorf(codes.Unavailable, "cursor covers %d shards, and server %s knows of %d", len(data)/8, w.name, len(w.sequences))
 	}
 	for shard := range len(data) / 8 {
-		sequences[shard] = binary.BigEndian.Uint64(data[8*shard:])
+		w.sequences[shard] = binary.BigEndian.Uint64(data[8*shard:])
 	}
-	return sequences, nil
+	if slices.ContainsFunc(shards, func(shard uint32) bool { return w.sequences[shard] == unwatchedSequence }) {
+		return status.Error(codes.OutOfRange, "cursor is from a watch of another task, or of one that is no longer retained")
+	}
+	return nil
+}
+
+// followShard outlasts an outage of its shard while another of shards is
+// available. Otherwise this server may be the one cut off, and the client should leave it.
+func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32) error {
+	for after := w.readSequence(shard); ; after = w.readSequence(shard) {
+		var sendErr error
+		err := w.router.Watch(ctx, shard, &shardpb.WatchRequest{After: after, Tasks: w.filter, Cells: w.request.IncludeCells}, func(result *shardpb.WatchResult) error {
+			sendErr = w.sendResult(shard, result)
+			return sendErr
+		})
+		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.shardHealth[other].isAvailable.Load() })
+		if sendErr != nil || status.Code(err) != codes.Unavailable || !isOtherAvailable || !sleep(ctx, probeInterval) {
+			return err
+		}
+	}
+}
+
+func (w *watcher) readSequence(shard uint32) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.sequences[shard]
+}
+
+func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
+	commits := convertCommits(shard, result.Transactions, w.request.Filter)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.isDraining.Load() || int(w.loadView().shardCount) > len(w.sequences) {
+		return errResumeWatch
+	}
+	w.sequences[shard] = result.Sequence
+	return w.stream.Send(newWatchResponse(commits, w.sequences))
 }
 
 func newWatchResponse(commits []*umbrav1.Commit, sequences []uint64) *umbrav1.WatchTasksResponse {

@@ -658,6 +658,7 @@ func (x *TransferLeadershipRequest) GetServer() string {
 
 type TransferLeadershipResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +691,13 @@ func (x *TransferLeadershipResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use TransferLeadershipResponse.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *TransferLeadershipResponse) GetLeader() string {
+	if x != nil {
+		return x.Leader
+	}
+	return ""
 }
 
 type CreateJoinTokenRequest struct {
@@ -1610,8 +1618,9 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x14CheckRestartResponse\"I\n" +
 	"\x19TransferLeadershipRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06server\x18\x02 \x01(\tR\x06server\"\x1c\n" +
-	"\x1aTransferLeadershipResponse\"\xd1\x01\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\"4\n" +
+	"\x1aTransferLeadershipResponse\x12\x16\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xd1\x01\n" +
 	"\x16CreateJoinTokenRequest\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.umbra.v1.NodeRoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +

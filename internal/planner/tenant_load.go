@@ -1,0 +1,30 @@
+package planner
+
+import (
+	"math"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// maxMeasuredWaiters bounds the work of MeasureTenant.
+const maxMeasuredWaiters = 1024
+
+// MeasureTenant returns, as the fields of a Quota, what a tenant's tasks count
+// against its quota, and what the first of those that wait for quota would add.
+func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
+	owner := p.getTenant(name)
+	var power, work int64
+	if owner.demoted != nil {
+		waiterCount := 0
+		owner.demoted.Scan(func(item queueItem) bool {
+			if w := item.waiter; w.tier == tierOverQuota {
+				power, work = power+w.task.Spec.Power, work+computeQuotaWork(w.task)
+			}
+			waiterCount++
+			return waiterCount < maxMeasuredWaiters
+		})
+	}
+	toMicrojoules := func(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
+	held = &ledgerpb.Quota{RunningPower: owner.power, CriticalPower: owner.criticalPower, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.liveTasks}
+	return held, &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work)}
+}
