@@ -53,7 +53,7 @@ func ReadAlibabaTrace(source io.Reader) (Trace, error) {
 	}
 	builder := traceBuilder{lineByName: map[string]int{}}
 	for {
-		if err := table.Next(); err == io.EOF {
+		if err := table.Next(); errors.Is(err, io.EOF) {
 			return builder.Trace, nil
 		} else if err != nil {
 			return Trace{}, err

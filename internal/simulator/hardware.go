@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -57,7 +58,7 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 				err = <-receiveError // Job events that arrived before the stream broke are still relayed.
 			}
 		}
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

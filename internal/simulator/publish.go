@@ -3,7 +3,6 @@ package simulator
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,11 +16,9 @@ const (
 	maxPublicationCells     = 128
 	maxPublicationsInFlight = 64
 	maxForecastSteps        = 256
-	// The timeout of a publication doubles after each failure in a row. The first
-	// value is short enough to leave a silent leader within the 2 s target, and
-	// the last to publish within 5 s of a quorum's return.
-	minPublishTimeout = time.Second
-	maxPublishTimeout = 4 * time.Second
+	// publishTimeout lets a publication be resent within 5 s of a quorum's return.
+	// A shorter one abandons slow commits, and the client leaves a silent server by itself.
+	publishTimeout    = 4 * time.Second
 	publishRetryDelay = 50 * time.Millisecond
 	// riseDelay covers the latency of a timer and a sensor reading on a busy machine.
 	riseDelay = 200 * time.Millisecond
@@ -48,12 +45,8 @@ func (s *Simulator) queuePublication(cellIndex int, changeTime time.Time) {
 }
 
 func (s *Simulator) runPublisher(ctx context.Context) {
-	var (
-		group    sync.WaitGroup
-		timeout  atomic.Int64
-		warnings = rate.Sometimes{Interval: 10 * time.Second}
-	)
-	timeout.Store(int64(minPublishTimeout))
+	var group sync.WaitGroup
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	for range maxPublicationsInFlight {
 		group.Go(func() {
 			for {
@@ -62,15 +55,8 @@ func (s *Simulator) runPublisher(ctx context.Context) {
 					return
 				case <-s.cellsQueued:
 				}
-				attemptTimeout := time.Duration(timeout.Load())
-				isTimeout, err := s.publish(ctx, attemptTimeout)
-				if err == nil {
-					timeout.Store(int64(minPublishTimeout))
-				} else if ctx.Err() == nil {
+				if err := s.publishQueuedCells(ctx); err != nil && ctx.Err() == nil {
 					warnings.Do(func() { s.config.Logger.Warn("retrying a telemetry publication", "error", err) })
-				}
-				if isTimeout {
-					timeout.Store(int64(min(2*attemptTimeout, maxPublishTimeout)))
 				}
 			}
 		})
@@ -78,17 +64,18 @@ func (s *Simulator) runPublisher(ctx context.Context) {
 	group.Wait()
 }
 
-// publish sends the cells at the head of the queue once.
-func (s *Simulator) publish(ctx context.Context, timeout time.Duration) (isTimeout bool, err error) {
+// publishQueuedCells sends the cells at the head of the queue once.
+func (s *Simulator) publishQueuedCells(ctx context.Context) error {
 	publication := s.takePublication()
 	if len(publication.cellIndexes) == 0 {
-		return false, nil
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, publishTimeout)
 	defer cancel()
-	if _, err = s.config.Telemetry.PublishTelemetry(ctx, publication.request); err == nil {
+	_, err := s.config.Telemetry.PublishTelemetry(ctx, publication.request)
+	if err == nil {
 		s.recordCommit(publication, time.Now())
-		return false, nil
+		return nil
 	}
 	time.Sleep(publishRetryDelay)
 	s.mutex.Lock()
@@ -96,7 +83,7 @@ func (s *Simulator) publish(ctx context.Context, timeout time.Duration) (isTimeo
 	for i, cellIndex := range publication.cellIndexes {
 		s.queuePublication(cellIndex, publication.changeTimes[i])
 	}
-	return ctx.Err() != nil, err
+	return err
 }
 
 func (s *Simulator) takePublication() publication {

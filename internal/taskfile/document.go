@@ -51,7 +51,7 @@ func parseJSONDocuments(content []byte) ([]*yaml.Node, error) {
 	var documents []*yaml.Node
 	for len(bytes.TrimSpace(content[parser.decoder.InputOffset():])) > 0 {
 		document, err := parser.parseValue(0)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
 		if err != nil {
