@@ -1,0 +1,267 @@
+package exec_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+)
+
+// TestJobsOnCluster runs its cases one after another, because some disturb a cell.
+func TestJobsOnCluster(t *testing.T) {
+	if _, err := exec.New(exec.Config{}); err != nil {
+		t.Skip(err)
+	}
+	cluster := clustertest.Start(t, devcluster.NewShape(2, 3))
+	for _, test := range []struct {
+		name string
+		run  func(jobTest)
+	}{
+		{"upload and download resume", testTransfersResume},
+		{"upload with another digest is discarded", testWrongDigest},
+		{"artifacts are private and pinned", testArtifactAccess},
+		{"failed attempt is retried from its checkpoint", testRetry},
+		{"overrun is extended up to max_duration", testOverrun},
+		{"cooperating job moves from its last checkpoint", testCooperatingMove},
+		{"logs continue after the agent is killed", testAgentRestart},
+	} {
+		t.Run(test.name, func(t *testing.T) { test.run(jobTest{t, cluster}) })
+	}
+}
+
+type jobTest struct {
+	*testing.T
+	cluster *clustertest.Cluster
+}
+
+func (t jobTest) requireCode(err error, expected codes.Code) {
+	t.Helper()
+	if status.Code(err) != expected {
+		t.Fatalf("error = %v, expected code %s", err, expected)
+	}
+}
+
+func (t jobTest) requireNoError(err error) {
+	t.Helper()
+	t.requireCode(err, codes.OK)
+}
+
+func newScriptSpec(script string) *umbrav1.TaskSpec {
+	return &umbrav1.TaskSpec{
+		PowerWatts: 100, Duration: durationpb.New(2 * time.Minute), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
+		Driver: &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}}},
+	}
+}
+
+func (t jobTest) submit(requestID string, spec *umbrav1.TaskSpec) {
+	t.Helper()
+	_, err := t.cluster.Tenant.Submit(t.Context(), requestID, spec)
+	t.requireNoError(err)
+}
+
+func (t jobTest) waitForState(requestID string, expected umbrav1.TaskState) *umbrav1.Task {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	task, err := t.cluster.Tenant.Wait(ctx, "", requestID, nil)
+	if err != nil || task.State != expected {
+		t.Fatalf("task = %v, error = %v, expected state %s", task, err, expected)
+	}
+	return task
+}
+
+func (t jobTest) readLogs(requestID string, follow bool) string {
+	var text strings.Builder
+	err := t.cluster.Tenant.ReadLogs(t.Context(), "", requestID, follow, func(piece *umbrav1.ReadLogsResponse) error {
+		text.Write(piece.Data)
+		return nil
+	})
+	if err != nil {
+		t.Error(err)
+	}
+	return text.String()
+}
+
+// waitForLog returns the task's cell once its logs contain text.
+func (t jobTest) waitForLog(requestID, text string) (cell string) {
+	clustertest.WaitUntil(t, "the log has "+text, func() bool { return strings.Contains(t.readLogs(requestID, false), text) })
+	response, err := t.cluster.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})
+	t.requireNoError(err)
+	return response.Task.Cell
+}
+
+func (t jobTest) requireFile(path string, expected []byte) {
+	t.Helper()
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, expected) {
+		t.Fatalf("%s has %d bytes that differ from the %d expected; error = %v", path, len(actual), len(expected), err)
+	}
+}
+
+// requireResume interrupts a transfer half way, and checks that the next call continues it.
+func (t jobTest) requireResume(transfer func(context.Context, client.ProgressFunc) error) {
+	t.Helper()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var interruptedBytes, resumedBytes int64
+	t.requireCode(transfer(ctx, func(doneBytes, totalBytes int64) {
+		if interruptedBytes == 0 && doneBytes >= totalBytes/4 {
+			interruptedBytes = doneBytes
+			cancel()
+		}
+	}), codes.Canceled)
+	t.requireNoError(transfer(t.Context(), func(doneBytes, _ int64) {
+		if resumedBytes == 0 {
+			resumedBytes = doneBytes
+		}
+	}))
+	if resumedBytes < interruptedBytes {
+		t.Errorf("transfer resumed at %d bytes, expected at least %d", resumedBytes, interruptedBytes)
+	}
+}
+
+func testTransfersResume(t jobTest) {
+	tenant, directory, content := t.cluster.Tenant, t.TempDir(), make([]byte, 24<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	t.requireResume(func(ctx context.Context, onProgress client.ProgressFunc) error {
+		_, err := tenant.UploadArtifact(ctx, "", "data", bytes.NewReader(content), int64(len(content)), onProgress)
+		return err
+	})
+	_, err := tenant.UploadArtifact(t.Context(), "", "empty", bytes.NewReader(nil), 0, nil)
+	t.requireNoError(err)
+	t.requireResume(func(ctx context.Context, onProgress client.ProgressFunc) error {
+		_, err := tenant.DownloadArtifact(ctx, "", "data", filepath.Join(directory, "artifact"), onProgress)
+		return err
+	})
+	t.requireFile(filepath.Join(directory, "artifact"), content)
+
+	spec := newScriptSpec(`cp -r "$UMBRA_INPUT_DIR/nested" copy`)
+	spec.Inputs = []*umbrav1.Input{{Artifact: "data", Path: "nested/data"}, {Artifact: "empty", Path: "nested/empty"}}
+	spec.OutputPaths = []string{"copy"}
+	t.submit("copy", spec)
+	t.waitForState("copy", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	outputs, err := tenant.ListOutputs(t.Context(), "", "copy")
+	t.requireNoError(err)
+	t.requireResume(func(ctx context.Context, onProgress client.ProgressFunc) error {
+		return tenant.DownloadOutputs(ctx, "", "copy", outputs, directory, onProgress)
+	})
+	t.requireFile(filepath.Join(directory, "copy/data"), content)
+	t.requireFile(filepath.Join(directory, "copy/empty"), nil)
+}
+
+func testWrongDigest(t jobTest) {
+	artifacts := umbrav1.NewArtifactServiceClient(t.cluster.Tenant)
+	_, err := artifacts.CreateArtifact(t.Context(), &umbrav1.CreateArtifactRequest{Name: "wrong", SizeBytes: 1, Sha256: strings.Repeat("0", 64)})
+	t.requireNoError(err)
+	_, err = artifacts.UploadArtifact(t.Context(), &umbrav1.UploadArtifactRequest{Name: "wrong", Data: []byte("x")})
+	t.requireCode(err, codes.InvalidArgument)
+	spec := newScriptSpec("true")
+	spec.Inputs = []*umbrav1.Input{{Artifact: "wrong"}}
+	_, err = t.cluster.Tenant.Submit(t.Context(), "incomplete-input", spec)
+	t.requireCode(err, codes.InvalidArgument)
+	_, err = artifacts.DeleteArtifact(t.Context(), &umbrav1.DeleteArtifactRequest{Name: "wrong"})
+	t.requireNoError(err)
+}
+
+func testArtifactAccess(t jobTest) {
+	tenant, other := t.cluster.Tenant, t.cluster.Operator.WithToken(t.cluster.Config.TenantTokens["example"])
+	artifact, err := tenant.UploadArtifact(t.Context(), "", "private", strings.NewReader("secret"), 6, nil)
+	t.requireNoError(err)
+	_, err = tenant.UploadArtifact(t.Context(), "", "private", strings.NewReader("other!"), 6, nil)
+	t.requireCode(err, codes.AlreadyExists)
+	spec := newScriptSpec("cat /umbra/inputs/private")
+	spec.Inputs = []*umbrav1.Input{{Artifact: "private"}}
+	t.submit("reader", spec)
+	_, err = umbrav1.NewArtifactServiceClient(tenant).DeleteArtifact(t.Context(), &umbrav1.DeleteArtifactRequest{Name: "private"})
+	t.requireCode(err, codes.FailedPrecondition)
+
+	_, err = other.Submit(t.Context(), "reader", spec)
+	t.requireCode(err, codes.InvalidArgument)
+	_, err = other.ListOutputs(t.Context(), "", "reader")
+	t.requireCode(err, codes.NotFound)
+	_, err = other.DownloadArtifact(t.Context(), clustertest.TenantName, "private", filepath.Join(t.TempDir(), "file"), nil)
+	t.requireCode(err, codes.PermissionDenied)
+	created, err := umbrav1.NewArtifactServiceClient(other).CreateArtifact(t.Context(),
+		&umbrav1.CreateArtifactRequest{Name: "private", SizeBytes: 6, Sha256: artifact.Sha256})
+	if err != nil || created.Artifact.Complete || len(artifact.Holders) != 3 {
+		t.Errorf("holders = %v; another tenant's artifact with the same digest = %v, error = %v", artifact.Holders, created, err)
+	}
+}
+
+func testRetry(t jobTest) {
+	spec := newScriptSpec(`echo attempt >> attempts; umbra job checkpoint; wc -l < attempts; echo lost > report; exit 3`)
+	spec.MaxAttempts, spec.OutputPaths = 2, []string{"report"}
+	t.submit("retry", spec)
+	task := t.waitForState("retry", umbrav1.TaskState_TASK_STATE_FAILED)
+	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "retry")
+	t.requireNoError(err)
+	if logs := t.readLogs("retry", false); task.GetExitCode() != 3 || task.FailedAttempts != 2 || len(outputs) != 0 || logs != "1\n2\n" {
+		t.Errorf("task = %v, outputs = %v, logs = %q", task, outputs, logs)
+	}
+}
+
+func testOverrun(t jobTest) {
+	for requestID, script := range map[string]string{"extended": "sleep 2", "endless": "echo started; sleep 600"} {
+		spec := newScriptSpec(script)
+		spec.Duration, spec.MaxDuration = durationpb.New(500*time.Millisecond), durationpb.New(time.Minute)
+		if requestID == "endless" {
+			spec.MaxDuration = durationpb.New(2 * time.Second)
+		}
+		t.submit(requestID, spec)
+	}
+	if task := t.waitForState("extended", umbrav1.TaskState_TASK_STATE_SUCCEEDED); task.EnergyWattHours*3600 < 100 {
+		t.Errorf("energy_watt_hours = %v, expected more than one second at 100 W", task.EnergyWattHours)
+	}
+	task := t.waitForState("endless", umbrav1.TaskState_TASK_STATE_FAILED)
+	if logs := t.readLogs("endless", false); !strings.Contains(task.Failure, "max_duration") || logs != "started\n" {
+		t.Errorf("failure = %q, logs = %q", task.Failure, logs)
+	}
+}
+
+func testCooperatingMove(t jobTest) {
+	t.submit("cooperating", newScriptSpec(`if test -e state; then cat state; exit; fi
+		echo consistent > state; umbra job checkpoint; echo torn > state; echo waiting; sleep 600`))
+	cell := t.waitForLog("cooperating", "waiting")
+	_, err := t.cluster.RunCommand(t, "cell", "drain", cell)
+	t.requireNoError(err)
+	t.waitForState("cooperating", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	_, err = t.cluster.RunCommand(t, "cell", "restore", cell)
+	t.requireNoError(err)
+	if logs := t.readLogs("cooperating", false); logs != "waiting\nconsistent\n" {
+		t.Errorf("logs = %q", logs)
+	}
+}
+
+func testAgentRestart(t jobTest) {
+	t.submit("restart", newScriptSpec(`if test -e state; then echo resumed $UMBRA_EPOCH; exit; fi
+		touch state; echo first; umbra job checkpoint; echo checkpointed >&2; sleep 600`))
+	var followed string
+	var following sync.WaitGroup
+	following.Go(func() { followed = t.readLogs("restart", true) })
+	agent := t.cluster.FindProcess(t.waitForLog("restart", "checkpointed"))
+	agent.Kill()
+	t.requireNoError(agent.Start(t.Context()))
+	task := t.waitForState("restart", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	following.Wait()
+	// The follower may have seen the line after the checkpoint before it was lost.
+	expected := fmt.Sprintf("first\nresumed %d\n", task.Epoch)
+	if stored := t.readLogs("restart", false); stored != expected || strings.Replace(followed, "checkpointed\n", "", 1) != expected {
+		t.Errorf("stored logs = %q, followed logs = %q, expected %q", stored, followed, expected)
+	}
+}
