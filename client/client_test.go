@@ -71,7 +71,7 @@ func connectTo(t *testing.T, servers ...*fakeServer) *Client {
 		}
 		server := grpc.NewServer()
 		umbrav1.RegisterTaskServiceServer(server, fake)
-		go server.Serve(listener)
+		go func() { _ = server.Serve(listener) }()
 		t.Cleanup(server.Stop)
 		fake.address = listener.Addr().String()
 		config.Endpoints = append(config.Endpoints, fake.address)
@@ -97,10 +97,7 @@ func callGetTask(ctx context.Context, c *Client) error {
 func TestCallLeavesAFailedServerForGood(t *testing.T) {
 	for name, failing := range map[string]*fakeServer{
 		"unavailable": answerWith(status.Error(codes.Unavailable, "no quorum")),
-		"silent": {getTask: func(ctx context.Context) (*umbrav1.Task, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
-		}},
+		"silent":      {getTask: blockUntilCancelled},
 	} {
 		c := connectTo(t, failing, answerWith(nil))
 		if err := callGetTask(t.Context(), c); err != nil || c.pool.preferred.Load() != c.pool.endpoints[1] {
@@ -109,13 +106,38 @@ func TestCallLeavesAFailedServerForGood(t *testing.T) {
 	}
 }
 
-func TestCallThatIsSlowEverywhereCompletes(t *testing.T) {
-	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) {
-		time.Sleep(initialSilenceTimeout * 3 / 2)
-		return &umbrav1.Task{}, nil
+func blockUntilCancelled(ctx context.Context) (*umbrav1.Task, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestSlowAttemptStillWinsAfterTheCallWentToAnotherServer(t *testing.T) {
+	isResent := make(chan struct{})
+	slow := &fakeServer{getTask: func(ctx context.Context) (*umbrav1.Task, error) {
+		<-isResent
+		return &umbrav1.Task{Cell: "slow"}, ctx.Err()
+	}}
+	c := connectTo(t, slow, &fakeServer{getTask: func(ctx context.Context) (*umbrav1.Task, error) {
+		close(isResent)
+		return blockUntilCancelled(ctx)
 	}})
-	if err := callGetTask(t.Context(), c); err != nil {
-		t.Error(err)
+	response, err := c.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{})
+	if response.GetTask().GetCell() != "slow" || slow.callCount.Load() != 1 {
+		t.Errorf("response = %v, error = %v, after %d attempts on the slow server, expected its first answer", response, err, slow.callCount.Load())
+	}
+}
+
+func TestRetriesAvoidTheServerThatHoldsASilentAttempt(t *testing.T) {
+	silent, electing := &fakeServer{getTask: blockUntilCancelled}, &fakeServer{}
+	electing.getTask = func(context.Context) (*umbrav1.Task, error) {
+		if electing.callCount.Load() < 4 {
+			return nil, status.Error(codes.Unavailable, "no leader")
+		}
+		return &umbrav1.Task{Cell: "elected"}, nil
+	}
+	response, err := connectTo(t, silent, electing).Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{})
+	if response.GetTask().GetCell() != "elected" || silent.callCount.Load() > 1 {
+		t.Errorf("response = %v, error = %v, after %d attempts on the silent server, expected the other's answer", response, err, silent.callCount.Load())
 	}
 }
 
@@ -145,7 +167,7 @@ func TestLeaderHintIsFollowedUnlessTheLeaderJustFailed(t *testing.T) {
 		t.Fatalf("error = %v, preferred server = %s, expected the leader", err, c.pool.preferred.Load().address)
 	}
 	c.pool.recordFailure(c.pool.endpoints[1])
-	if c.pool.preferLeader(leader.address); c.pool.preferred.Load().address == leader.address {
+	if c.pool.recordAnswer(c.pool.endpoints[0], metadata.Pairs(LeaderTrailer, leader.address)); c.pool.preferred.Load().address == leader.address {
 		t.Error("the client returned to a leader that had just failed")
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 )
 
 const (
@@ -83,25 +85,38 @@ func (p *endpointPool) close() error {
 
 func (p *endpointPool) readClock() int64 { return int64(time.Since(p.epoch)) }
 
-// recordFailure makes the endpoint that failed longest ago the preferred one,
-// unless another call has already replaced failed.
-func (p *endpointPool) recordFailure(failed *endpoint) {
-	failed.failedAt.Store(p.readClock())
-	next := failed
+// selectEndpoint returns the preferred endpoint, or if that is in excluded the
+// other one that failed longest ago. It returns nil if all are excluded.
+func (p *endpointPool) selectEndpoint(excluded []*endpoint) *endpoint {
+	if preferred := p.preferred.Load(); !slices.Contains(excluded, preferred) {
+		return preferred
+	}
+	var selected *endpoint
 	// A random start spreads the clients of a failed server over the others.
 	start := rand.IntN(len(p.endpoints))
 	for offset := range p.endpoints {
-		if candidate := p.endpoints[(start+offset)%len(p.endpoints)]; candidate.failedAt.Load() < next.failedAt.Load() {
-			next = candidate
+		candidate := p.endpoints[(start+offset)%len(p.endpoints)]
+		if !slices.Contains(excluded, candidate) && (selected == nil || candidate.failedAt.Load() < selected.failedAt.Load()) {
+			selected = candidate
 		}
 	}
-	p.preferred.CompareAndSwap(failed, next)
+	return selected
 }
 
-// preferLeader follows a hint, unless the leader recently failed this client.
-func (p *endpointPool) preferLeader(address string) {
+// recordFailure prefers another endpoint, unless another call has already replaced failed.
+func (p *endpointPool) recordFailure(failed *endpoint) {
+	failed.failedAt.Store(p.readClock())
+	if next := p.selectEndpoint([]*endpoint{failed}); next != nil {
+		p.preferred.CompareAndSwap(failed, next)
+	}
+}
+
+// recordAnswer follows the leader hint in trailer, unless that leader recently failed this client.
+func (p *endpointPool) recordAnswer(answering *endpoint, trailer metadata.MD) {
+	now := p.readClock()
+	answering.answeredAt.Store(now)
 	for _, server := range p.endpoints {
-		if server.address == address && p.readClock()-server.failedAt.Load() >= int64(quarantinePeriod) {
+		if slices.Contains(trailer[LeaderTrailer], server.address) && now-server.failedAt.Load() >= int64(quarantinePeriod) {
 			p.preferred.Store(server)
 		}
 	}

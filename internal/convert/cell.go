@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	maxPublishedCells        = 16384
-	maxForecastSteps         = 1024
+	maxPublishedCells         = 16384
+	maxForecastSteps          = 1024
 	maxBackplaneBitsPerSecond = 1e13
 )
 

@@ -32,7 +32,7 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED:   "the job needs more time than was reserved",
 	umbrav1.ReasonCode_REASON_CODE_REBALANCED:             "capacity changed, and the task has a new plan",
 	umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:       "an operator has paused admission",
-	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED: "the ledger was restored, and the job resumes from the last checkpoint that it records",
+	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:        "the ledger was restored, and the job resumes from the last checkpoint that it records",
 }
 
 // ToAPIDecision converts decision, which may be nil, and writes its reason's message.

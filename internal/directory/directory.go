@@ -111,7 +111,9 @@ func allocateMap[V any](entries map[string]V) map[string]V {
 }
 
 // HasSameContent reports whether the result of base.Edit is still unchanged.
-func (d Directory) HasSameContent(base Directory) bool { return proto.Equal(d.Directory, base.Edit().Directory) }
+func (d Directory) HasSameContent(base Directory) bool {
+	return proto.Equal(d.Directory, base.Edit().Directory)
+}
 
 // FindServer returns the server with the given name, or nil.
 func (d Directory) FindServer(name string) *directorypb.Server {

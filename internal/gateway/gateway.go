@@ -78,7 +78,7 @@ func New(config Config) *Gateway {
 	// To net/http, a replayedConn looks unencrypted.
 	protocols.SetUnencryptedHTTP2(true)
 	g.httpServer = &http.Server{
-		Protocols: &protocols,
+		Protocols:         &protocols,
 		Handler:           g.mux,
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * time.Minute,
@@ -115,7 +115,9 @@ func (g *Gateway) RegisterService(description *grpc.ServiceDesc, implementation 
 }
 
 // GetServiceInfo lists the registered services, as gRPC reflection needs.
-func (g *Gateway) GetServiceInfo() map[string]grpc.ServiceInfo { return g.clientServer.GetServiceInfo() }
+func (g *Gateway) GetServiceInfo() map[string]grpc.ServiceInfo {
+	return g.clientServer.GetServiceInfo()
+}
 
 // Handle serves a page, as http.ServeMux.Handle does. No interceptor guards it.
 func (g *Gateway) Handle(pattern string, handler http.Handler) { g.mux.Handle(pattern, handler) }
@@ -123,10 +125,10 @@ func (g *Gateway) Handle(pattern string, handler http.Handler) { g.mux.Handle(pa
 // Serve accepts TCP connections until listener is closed.
 func (g *Gateway) Serve(listener net.Listener) {
 	g.mountConnectServer()
-	// Each returns when Drain or Close closes its queue.
-	go g.clientServer.Serve(g.clientQueue)
-	go g.nodeServer.Serve(g.nodeQueue)
-	go g.httpServer.Serve(g.httpQueue)
+	// A queue's only error is that Drain or Close has closed it.
+	go func() { _ = g.clientServer.Serve(g.clientQueue) }()
+	go func() { _ = g.nodeServer.Serve(g.nodeQueue) }()
+	go func() { _ = g.httpServer.Serve(g.httpQueue) }()
 	for {
 		connection, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -144,7 +146,7 @@ func (g *Gateway) Serve(listener net.Listener) {
 // Drain tells API clients to take new calls elsewhere. Calls in progress continue, and so do nodes' calls.
 func (g *Gateway) Drain() {
 	go g.clientServer.GracefulStop()
-	go g.httpServer.Shutdown(context.Background())
+	go func() { _ = g.httpServer.Shutdown(context.Background()) }()
 }
 
 // Close closes every gRPC and HTTP connection.

@@ -45,8 +45,9 @@ func sniffProtocol(connection net.Conn) (replayed *replayedConn, isPlainHTTP boo
 	framer.ReadMetaHeaders = hpack.NewDecoder(hpackTableBytes, nil)
 	framer.MaxHeaderListSize = maxHeaderBytes
 	framer.SetMaxReadFrameSize(maxHeaderBytes)
-	connection.SetReadDeadline(time.Now().Add(sniffTimeout))
-	defer connection.SetReadDeadline(time.Time{})
+	// Setting a deadline fails only on a closed connection, whose reads fail too.
+	_ = connection.SetReadDeadline(time.Now().Add(sniffTimeout))
+	defer func() { _ = connection.SetReadDeadline(time.Time{}) }()
 	if _, err := io.CopyN(io.Discard, source, int64(len(http2.ClientPreface))); err != nil || framer.WriteSettings() != nil {
 		return replayed, false
 	}

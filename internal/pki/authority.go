@@ -70,11 +70,11 @@ func (a *Authority) IssueCertificate(identity Identity, hosts []string, publicKe
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{
-CommonName: identity.Name,
-OrganizationalUnit: []string{string(identity.Role)},
-SerialNumber: strconv.FormatUint(identity.Generation, 10),
-},
+		Subject: pkix.Name{
+			CommonName:         identity.Name,
+			OrganizationalUnit: []string{string(identity.Role)},
+			SerialNumber:       strconv.FormatUint(identity.Generation, 10),
+		},
 		URIs:        identity.encodeCells(),
 		NotBefore:   time.Now().Add(-backdating),
 		NotAfter:    time.Now().Add(lifetime),

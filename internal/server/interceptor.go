@@ -30,7 +30,12 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 			return nil, errOverloaded
 		}
 	}
-	return handler(context.WithValue(ctx, callerKey{}, origin), request)
+	response, err = handler(context.WithValue(ctx, callerKey{}, origin), request)
+	if code := status.Code(err); (code == codes.Canceled || code == codes.DeadlineExceeded) && ctx.Err() == nil {
+		// The caller is still waiting, so a shutdown or a timeout of the server's own ended the work.
+		err = status.Errorf(codes.Unavailable, "server %s did not complete the call: %s", s.name, status.Convert(err).Message())
+	}
+	return response, err
 }
 
 func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {

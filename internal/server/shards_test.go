@@ -150,12 +150,13 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	c.publishCells("p0")
 	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
 	stopAndCheck := c.startLoad()
-	watchedShards := make(chan uint32)
+	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
+	tenant, watchedShards := c.tenant, make(chan uint32, 1)
 	go func() {
 		defer close(watchedShards)
-		for response := range c.tenant.Watch(ctx, &umbrav1.WatchTasksRequest{Filter: &umbrav1.TaskFilter{RequestIds: []string{"pinned"}}}) {
-			for _, commit := range response.GetCommits() {
-				watchedShards <- commit.Shard
+		for response, err := range tenant.Watch(ctx, &umbrav1.WatchTasksRequest{Cursor: cursor, Filter: &umbrav1.TaskFilter{RequestIds: []string{"pinned"}}}) {
+			if err == nil && len(response.Commits) > 0 {
+				watchedShards <- response.Commits[0].Shard
 				return
 			}
 		}

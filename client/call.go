@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+const (
+	// initialSilenceTimeout is several round trips between continents, and ends before an election does.
+	initialSilenceTimeout = 400 * time.Millisecond
+	// bulkSilenceTimeout applies to calls whose answer may be large.
+	bulkSilenceTimeout = 2 * time.Second
+	// administrationSilenceTimeout applies to calls that wait for other servers or for cells.
+	administrationSilenceTimeout = 10 * time.Second
+	// slowLinkBytesPerSecond sets the extra time that a large request gets.
+	slowLinkBytesPerSecond = 256 << 10
+)
+
+// unaryCall makes the attempts of one call, at most one at a time on each server.
+//
+// A broken connection or a missing quorum moves the call to the next server at
+// once. Once every server has failed, or after overload, it waits for a random
+// time below an exponential bound.
+//
+// A server is silent if it has answered no call of this client for the silence
+// timeout. One that answers other calls is only busy, and resending would add to
+// its load. A silent server may be slow rather than gone, so its attempt stays
+// alive while another server gets the call too, and the first answer wins.
+type unaryCall struct {
+	pool     *endpointPool
+	method   string
+	request  any
+	response proto.Message
+	options  []grpc.CallOption
+
+	busyServers []*endpoint
+	finished    chan *attempt
+	// awaited is the server of the newest attempt. It is nil while timer counts down to a retry.
+	awaited        *endpoint
+	timer          *time.Timer
+	silenceTimeout time.Duration
+	delays         backoffSequence
+	failureCount   int
+	lastErr        error
+}
+
+// attempt is one call to one server.
+type attempt struct {
+	server   *endpoint
+	response proto.Message
+	trailer  metadata.MD
+	err      error
+}
+
+// Invoke implements grpc.ClientConnInterface, with the failover of unaryCall.
+// Options that receive headers or trailers see only attempts that overlap no earlier one.
+func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	ctx, cancelTimeout := c.applyRetryTimeout(ctx)
+	defer cancelTimeout()
+	ctx, cancelAttempts := context.WithCancel(ctx)
+	call := &unaryCall{
+		pool: c.pool, method: method, request: request, response: response.(proto.Message),
+		options:        append([]grpc.CallOption{c.token}, options...),
+		finished:       make(chan *attempt),
+		silenceTimeout: selectSilenceTimeout(method, request),
+	}
+	call.timer = time.NewTimer(call.silenceTimeout)
+	defer call.timer.Stop()
+	answer, err := call.awaitAnswer(ctx)
+	cancelAttempts()
+	// The caller may reuse request and response once no attempt holds them.
+	for range call.busyServers {
+		<-call.finished
+	}
+	if err == nil && answer != call.response {
+		proto.Reset(call.response)
+		proto.Merge(call.response, answer)
+	}
+	return err
+}
+
+func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
+	u.startAttempt(ctx)
+	for {
+		select {
+		case ended := <-u.finished:
+			u.busyServers = slices.DeleteFunc(u.busyServers, func(server *endpoint) bool { return server == ended.server })
+			if code := status.Code(ended.err); code == codes.DeadlineExceeded || code == codes.Canceled {
+				return nil, u.explainInterruption(ended.err)
+			}
+			if !IsRetryable(ended.err) {
+				u.pool.recordAnswer(ended.server, ended.trailer)
+				return ended.response, ended.err
+			}
+			u.scheduleRetry(ended)
+		case <-u.timer.C:
+			if u.awaited == nil || u.checkSilence() {
+				u.startAttempt(ctx)
+			}
+		case <-ctx.Done():
+			return nil, u.explainInterruption(status.FromContextError(ctx.Err()).Err())
+		}
+	}
+}
+
+// startAttempt does nothing if every server has an attempt in progress.
+func (u *unaryCall) startAttempt(ctx context.Context) {
+	started := &attempt{server: u.pool.selectEndpoint(u.busyServers), response: u.response}
+	if started.server == nil {
+		return
+	}
+	options := append(slices.Clip(u.options), grpc.Trailer(&started.trailer))
+	if len(u.busyServers) > 0 {
+		started.response = u.response.ProtoReflect().Type().New().Interface()
+		options = append(slices.DeleteFunc(slices.Clone(u.options), isOutputOption), grpc.Trailer(&started.trailer))
+	}
+	u.awaited, u.busyServers = started.server, append(u.busyServers, started.server)
+	u.timer.Reset(u.silenceTimeout)
+	go func() {
+		started.err = started.server.connection.Invoke(ctx, u.method, u.request, started.response, options...)
+		u.finished <- started
+	}()
+}
+
+func isOutputOption(option grpc.CallOption) bool {
+	switch option.(type) {
+	case grpc.HeaderCallOption, grpc.TrailerCallOption, grpc.PeerCallOption:
+		return true
+	default:
+		return false
+	}
+}
+
+// checkSilence reports whether the awaited server is silent, and otherwise sets the timer to look again.
+func (u *unaryCall) checkSilence() bool {
+	silence := time.Duration(u.pool.readClock() - u.awaited.answeredAt.Load())
+	if silence < u.silenceTimeout {
+		u.timer.Reset(u.silenceTimeout - silence)
+		return false
+	}
+	u.pool.recordFailure(u.awaited)
+	// Doubling keeps a stall of the whole cluster from multiplying its load by the number of servers.
+	u.silenceTimeout *= 2
+	return true
+}
+
+func (u *unaryCall) scheduleRetry(failed *attempt) {
+	u.lastErr, u.awaited = failed.err, nil
+	u.failureCount++
+	if status.Code(failed.err) != codes.Unavailable {
+		u.pool.recordAnswer(failed.server, nil)
+	} else if u.pool.recordFailure(failed.server); u.failureCount%(len(u.pool.endpoints)-len(u.busyServers)) != 0 {
+		u.timer.Reset(0)
+		return
+	}
+	u.timer.Reset(u.delays.drawDelay())
+}
+
+// explainInterruption prefers the error that used up the time to a bare "deadline exceeded".
+func (u *unaryCall) explainInterruption(interruption error) error {
+	if u.lastErr != nil && status.Code(interruption) == codes.DeadlineExceeded {
+		return u.lastErr
+	}
+	return interruption
+}
+
+func selectSilenceTimeout(method string, request any) time.Duration {
+	var uploadTime time.Duration
+	if message, ok := request.(proto.Message); ok && method != umbrav1.TaskService_SubmitTask_FullMethodName {
+		uploadTime = time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
+	}
+	switch {
+	case strings.Contains(method, "/List") || method == umbrav1.ClusterService_GetCluster_FullMethodName:
+		return bulkSilenceTimeout
+	case strings.HasPrefix(method, "/umbra.v1.TaskService/") || strings.HasPrefix(method, "/umbra.v1.FleetService/"):
+		return initialSilenceTimeout + uploadTime
+	case method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName:
+		// A cut must commit within seconds, so a publisher gets no extra time.
+		return initialSilenceTimeout
+	default:
+		return administrationSilenceTimeout + uploadTime
+	}
+}
