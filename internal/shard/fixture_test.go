@@ -25,10 +25,13 @@ type scriptedLog struct {
 	lastTicket uint64
 	proposals  [][]byte
 	events     []consensus.Event
+	onPropose  func([]byte)
 }
 
 func (l *scriptedLog) Propose(_ uint64, data []byte) error {
-	l.proposals = append(l.proposals, data)
+	if l.proposals = append(l.proposals, data); l.onPropose != nil {
+		l.onPropose(data)
+	}
 	return nil
 }
 
@@ -68,6 +71,10 @@ func newFollower(t testing.TB) *fixture {
 // newLeader returns a leader whose cells p0-c0, p0-c1, ... have limits and one session.
 func newLeader(t testing.TB, cellCount int) (*fixture, *testAgent) {
 	f := newFollower(t)
+	return f, f.leadCells(cellCount)
+}
+
+func (f *fixture) leadCells(cellCount int) *testAgent {
 	f.changeLeader(true)
 	agent := &testAgent{}
 	agent.session = f.OpenSession(agent)
@@ -79,7 +86,7 @@ func newLeader(t testing.TB, cellCount int) (*fixture, *testAgent) {
 	f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: publish}})
 	f.HandleSessionRequest(agent.session, request)
 	f.settle()
-	return f, agent
+	return agent
 }
 
 func makePublication(cellIndex int, sequence uint64, limit int64) *ledgerpb.Publication {

@@ -26,7 +26,7 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 	err := r.postAndWait(ctx, func() {
 		r.core.Read(func(state *ledger.State, now int64) {
 			result.Sequence, result.Time = state.Sequence(), now
-			isComplete = queryState(state, query, page, result)
+			isComplete = r.core.queryState(query, page, result)
 		}, func(err error) { done <- err })
 	}, done)
 	if err == nil && !isComplete {
@@ -41,7 +41,8 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 }
 
 // queryState fills in result from the live records, and reports whether it is complete.
-func queryState(state *ledger.State, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) bool {
+func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb.QueryResult) bool {
+	state := c.state
 	switch kind := query.Kind.(type) {
 	case nil:
 	case *shardpb.Query_Task:
@@ -74,6 +75,10 @@ func queryState(state *ledger.State, query *shardpb.Query, page store.Page, resu
 		}
 	case *shardpb.Query_Policy:
 		result.Policy = state.Policy()
+	case *shardpb.Query_Account:
+		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
+		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)
+		return kind.Account == ""
 	default:
 		return false
 	}
@@ -104,6 +109,8 @@ func queryStore(records *store.Store, query *shardpb.Query, page store.Page, res
 		result.Quotas, result.NextPageToken, err = records.ListQuotas(kind.Quotas, page)
 	case *shardpb.Query_Usage:
 		result.Usage, result.NextPageToken, err = records.ListUsage(kind.Usage, page)
+	case *shardpb.Query_Account:
+		result.Usage, _, err = records.ListUsage(kind.Account, store.Page{Size: 1})
 	case *shardpb.Query_Audit:
 		result.Audit, result.NextPageToken, err = records.ListAudit(kind.Audit, page)
 	}

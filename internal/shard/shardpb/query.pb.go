@@ -49,6 +49,7 @@ type Query struct {
 	//	*Query_Usage
 	//	*Query_Audit
 	//	*Query_CellRecord
+	//	*Query_Account
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -231,6 +232,15 @@ func (x *Query) GetCellRecord() string {
 	return ""
 }
 
+func (x *Query) GetAccount() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Account); ok {
+			return x.Account
+		}
+	}
+	return ""
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -305,6 +315,11 @@ type Query_CellRecord struct {
 	CellRecord string `protobuf:"bytes,16,opt,name=cell_record,json=cellRecord,proto3,oneof"`
 }
 
+type Query_Account struct {
+	// quotas (this tenant's own), usage, held and waiting.
+	Account string `protobuf:"bytes,17,opt,name=account,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -332,6 +347,8 @@ func (*Query_Usage) isQuery_Kind() {}
 func (*Query_Audit) isQuery_Kind() {}
 
 func (*Query_CellRecord) isQuery_Kind() {}
+
+func (*Query_Account) isQuery_Kind() {}
 
 type ArtifactKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -403,6 +420,9 @@ type QueryResult struct {
 	Quotas        []*ledgerpb.Quota     `protobuf:"bytes,10,rep,name=quotas,proto3" json:"quotas,omitempty"`
 	Usage         []*storepb.Usage      `protobuf:"bytes,11,rep,name=usage,proto3" json:"usage,omitempty"`
 	Audit         []*storepb.AuditEntry `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
+	// What the tenant's tasks count against its quota, and what those that wait for quota would add.
+	Held          *ledgerpb.Quota `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
+	Waiting       *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -517,6 +537,20 @@ func (x *QueryResult) GetUsage() []*storepb.Usage {
 func (x *QueryResult) GetAudit() []*storepb.AuditEntry {
 	if x != nil {
 		return x.Audit
+	}
+	return nil
+}
+
+func (x *QueryResult) GetHeld() *ledgerpb.Quota {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *QueryResult) GetWaiting() *ledgerpb.Quota {
+	if x != nil {
+		return x.Waiting
 	}
 	return nil
 }
@@ -824,7 +858,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xa5\x04\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xc1\x04\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -844,11 +878,12 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x05usage\x18\x0e \x01(\tH\x00R\x05usage\x12\x16\n" +
 	"\x05audit\x18\x0f \x01(\x03H\x00R\x05audit\x12!\n" +
 	"\vcell_record\x18\x10 \x01(\tH\x00R\n" +
-	"cellRecordB\x06\n" +
+	"cellRecord\x12\x1a\n" +
+	"\aaccount\x18\x11 \x01(\tH\x00R\aaccountB\x06\n" +
 	"\x04kind\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x8c\x04\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xe4\x04\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -862,7 +897,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x06quotas\x18\n" +
 	" \x03(\v2\x13.umbra.ledger.QuotaR\x06quotas\x12(\n" +
 	"\x05usage\x18\v \x03(\v2\x12.umbra.store.UsageR\x05usage\x12-\n" +
-	"\x05audit\x18\f \x03(\v2\x17.umbra.store.AuditEntryR\x05audit\"\xa3\x02\n" +
+	"\x05audit\x18\f \x03(\v2\x17.umbra.store.AuditEntryR\x05audit\x12'\n" +
+	"\x04held\x18\r \x01(\v2\x13.umbra.ledger.QuotaR\x04held\x12-\n" +
+	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\"\xa3\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -937,15 +974,17 @@ var file_shard_shardpb_query_proto_depIdxs = []int32{
 	14, // 10: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
 	15, // 11: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
 	16, // 12: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
-	17, // 13: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	4,  // 14: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	8,  // 15: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	18, // 16: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 13: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
+	14, // 14: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
+	17, // 15: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	4,  // 16: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	8,  // 17: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	18, // 18: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }
@@ -968,6 +1007,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Usage)(nil),
 		(*Query_Audit)(nil),
 		(*Query_CellRecord)(nil),
+		(*Query_Account)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+// discardingStore has no history, and writes in no time.
+type discardingStore struct {
+	Store
+	sequence uint64
+}
+
+func (s *discardingStore) Load(func(*ledgerpb.Transaction)) (consensus.Position, error) {
+	return consensus.Position{}, nil
+}
+
+func (s *discardingStore) Append(commit store.Commit) { s.sequence += uint64(len(commit.Changes)) }
+func (s *discardingStore) WrittenSequence() uint64    { return s.sequence }
+func (s *discardingStore) DurableIndex() uint64       { return 0 }
+
+func newBenchmarkCore(b *testing.B) *fixture {
+	f := &fixture{Core: must(NewCore(&discardingStore{}, slog.New(slog.DiscardHandler))), t: b, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}}
+	f.SetLog(f.log)
+	return f
+}
+
+func measureThreadTime(run func()) time.Duration {
+	var start, end unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start) // The clock exists.
+	run()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end)
+	return time.Duration(end.Nano() - start.Nano())
+}
+
+// BenchmarkCore measures the serial part of a shard, which bounds its rate. In
+// virtual time, 4,000 cells get 100 tasks a millisecond, each of which runs for
+// about 2 s and reports its exit.
+func BenchmarkCore(b *testing.B) {
+	const cellCount, tasksPerStep, warmupSteps = 4000, 100, 4000
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	leader, follower := newBenchmarkCore(b), newBenchmarkCore(b)
+	var leaderTime, followerTime time.Duration
+	var byteCount int
+	leader.log.onPropose = func(data []byte) {
+		byteCount += len(data)
+		follower.log.events = append(follower.log.events, follower.makeEntry(leader.log.term, data))
+	}
+	agent := leader.leadCells(cellCount)
+	random := rand.New(rand.NewPCG(1, 1))
+	tenants := rand.NewZipf(random, 1.01, 1, 2999)
+	exits := map[int64][]*agentpb.NumberedReport{}
+	runStep := func() {
+		leader.log.now++
+		now := leader.log.now
+		follower.log.now = now
+		commands := make([]*ledgerpb.Command, tasksPerStep)
+		for index := range commands {
+			commands[index] = makeSubmit(fmt.Sprint("tenant-", tenants.Uint64()), strconv.FormatUint(random.Uint64(), 36))
+			spec, power, duration := commands[index].GetSubmit().Spec, 1000+random.Int64N(38_000), 1000+random.Int64N(2000)
+			spec.Power, spec.MinPower, spec.Heat, spec.Duration, spec.MaxDuration, spec.Deadline = power, power, power, duration, duration, now+20_000
+		}
+		lookup := &store.Lookup{Sequence: leader.committedSequence, Tasks: make([]*ledgerpb.Task, tasksPerStep)}
+		leaderTime += measureThreadTime(func() {
+			leader.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: exits[now]})
+			leader.enqueue(lookup, commands...)
+			leader.settle()
+		})
+		followerTime += measureThreadTime(follower.step)
+		delete(exits, now)
+		for _, update := range agent.takeUpdates() {
+			for _, task := range update.Tasks {
+				end := now + task.Spec.Duration
+				exits[end] = append(exits[end], &agentpb.NumberedReport{Report: &ledgerpb.Report{Cell: update.Cell, Kind: &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
+					Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}, WorkDone: task.Spec.Power * task.Spec.Duration, ExitedAt: end,
+				}}}})
+			}
+		}
+	}
+	for range warmupSteps {
+		runStep()
+	}
+	leaderTime, followerTime, byteCount = 0, 0, 0
+	for b.Loop() {
+		runStep()
+	}
+	taskCount := float64(b.N * tasksPerStep)
+	b.ReportMetric(float64(leaderTime)/taskCount, "leader-ns/task")
+	b.ReportMetric(float64(followerTime)/taskCount, "follower-ns/task")
+	b.ReportMetric(float64(byteCount)/taskCount, "logged-B/task")
+	b.ReportMetric(float64(leader.state.TaskCount()), "live-tasks")
+}
