@@ -49,6 +49,7 @@ func startAgent(c *cell) *agent {
 	a.core, a.Process = core.NewCell(config, a), w.StartProcess(a.advance)
 	a.Run(func() { a.openSession(nil) })
 	a.Repeat(agentpb.HeartbeatInterval, a.maintainSession)
+	a.Repeat(programInterval, a.runPrograms)
 	return a
 }
 
@@ -153,14 +154,6 @@ func (a *agent) SendReport(number uint64, report *ledgerpb.Report) {
 	}
 }
 
-// SetPowerShare implements core.Effects.
-func (a *agent) SetPowerShare(taskID uint64, share float64) {
-	if job := a.jobs[taskID]; job != nil {
-		job.hasRun = job.hasRun || job.isRunning
-		job.isRunning = share > 0
-	}
-}
-
 // SetDraw implements core.Effects.
 func (a *agent) SetDraw(draw core.Draw) { a.draw = draw }
 
@@ -168,9 +161,6 @@ func (a *agent) SetDraw(draw core.Draw) { a.draw = draw }
 func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
 	a.fleet.Logf("%s: %s epoch %d: %v", a.cell.name, event.RequestId, event.Epoch, event.Kind)
 }
-
-// AcknowledgeRequests implements core.Effects. Simulated jobs request no checkpoints.
-func (*agent) AcknowledgeRequests(_, _ uint64) {}
 
 // SaveExit implements core.Effects. A crash may precede the write.
 func (a *agent) SaveExit(exit *ledgerpb.ExitReport) {

@@ -11,15 +11,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// job is a driver instance. Its outputs are random, and each names the digest of the
-// one before it, so that two instances of a task never produce the same history.
-type job struct {
-	lastDigest string
-	isRunning  bool
-	// hasRun is set if the job has had power since its last capture.
-	hasRun bool
-}
-
 // cellDisk is what a cell keeps across a restart.
 type cellDisk struct {
 	id      uint64
@@ -30,9 +21,9 @@ type cellDisk struct {
 
 // storedVersion is one cell's copy of a version.
 type storedVersion struct {
-	content    *ledgerpb.Content
-	lastDigest string
-	isCorrupt  bool
+	content   *ledgerpb.Content
+	state     jobState
+	isCorrupt bool
 }
 
 // findIntactVersion returns the copy of content if it can be read, or nil.
@@ -116,13 +107,13 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 }
 
 func (a *agent) startJob(operation *core.Operation) core.Result {
-	started, content := &job{}, operation.Task.Checkpoint.GetContent()
+	started, content := &job{task: operation.Task}, operation.Task.Checkpoint.GetContent()
 	if ledger.HasData(content) {
 		version := a.cell.disk.findIntactVersion(operation.ID, content)
 		if version == nil {
 			return core.Result{Status: core.StatusLost}
 		}
-		started.lastDigest = version.lastDigest
+		started.jobState = version.state
 		a.fleet.counters["jobs restored"]++
 	}
 	a.jobs[operation.ID] = started
@@ -131,7 +122,7 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job := a.jobs[operation.ID]
-	if job.hasRun || job.isRunning {
+	if job.hasRun || job.share > 0 {
 		output := &umbrav1.Output{Name: job.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
 		job.lastDigest, job.hasRun, result.Outputs = output.Digest, false, []*umbrav1.Output{output}
 	}
@@ -144,7 +135,7 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	if operation.Purpose != core.PurposeResult {
 		result.Content.StateTree, result.Content.StateBytes = tree, operation.Task.Spec.StateBytes
 	}
-	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, lastDigest: job.lastDigest})
+	a.cell.storeVersion(operation.ID, storedVersion{content: result.Content, state: job.jobState})
 	return result
 }
 

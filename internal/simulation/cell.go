@@ -32,8 +32,9 @@ type cell struct {
 	agent    *agent
 
 	// limitPercent is the true limit, as a share of the rated one.
-	limitPercent int64
-	isDegraded   bool
+	limitPercent   int64
+	limitChangedAt time.Duration
+	isDegraded     bool
 	// publishedSequence is the last publication, and acknowledgedSequence the last one committed.
 	publishedSequence, acknowledgedSequence uint64
 }
@@ -69,7 +70,7 @@ func (c *cell) getReading() core.Reading {
 
 // setLimit changes the true limit. The agent senses it at once, and the ledger by a publication.
 func (c *cell) setLimit(percent int64, forecast ...*ledgerpb.LimitStep) {
-	c.limitPercent = percent
+	c.limitPercent, c.limitChangedAt = percent, c.fleet.Now()
 	c.agent.Run(func() {})
 	c.publish(forecast...)
 }
@@ -92,6 +93,16 @@ func (c *cell) publish(forecast ...*ledgerpb.LimitStep) {
 			c.fleet.Failf("P2: %s has publication %d in the ledger after %d was acknowledged", c.name, committed, c.acknowledgedSequence)
 		}
 	})
+}
+
+// checkTrueLimit checks the reservations against the true limit, once that has been in
+// force for the promised time and its publication has been acknowledged.
+func (c *cell) checkTrueLimit() {
+	if c.acknowledgedSequence == c.publishedSequence && c.fleet.Now()-c.limitChangedAt >= decisionTimeout {
+		now := c.fleet.getTrueTime()
+		trueRecord := &ledgerpb.Cell{Name: c.name, Limits: []*ledgerpb.LimitStep{c.getLimitStep(now, c.limitPercent)}}
+		c.shard.checkBudgetAt(trueRecord, c.shard.listSegments(c.name), now.UnixMilli())
+	}
 }
 
 func (w *fleetWorkload) listCellFaults() []fault {

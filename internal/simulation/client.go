@@ -65,7 +65,7 @@ func (w *fleetWorkload) execute(from string, shard *ledgerChecker, command *ledg
 func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	power := world.DrawOne[int64](w.World, 50_000, 200_000, 450_000, 800_000)
 	duration := w.DrawDuration(200*time.Millisecond, 8*time.Second)
-	return &ledgerpb.Spec{
+	spec := &ledgerpb.Spec{
 		Power:              power,
 		MinPower:           power / world.DrawOne[int64](w.World, 1, 2),
 		Heat:               power * 9 / 10,
@@ -79,6 +79,11 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 		MaxAttempts:        1,
 		ForbidSuspension:   w.DrawPercent(10),
 	}
+	if w.DrawPercent(30) {
+		spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
+		spec.MaxDuration *= world.DrawOne[int64](w.World, 1, 2)
+	}
+	return spec
 }
 
 // submitRequest creates a task, and schedules later calls about it in random order.

@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/simulation/world"
 )
@@ -64,6 +67,7 @@ func (w *fleetWorkload) startLoad() []fault {
 		cell.start()
 		cell.publish()
 		hardware.Repeat(publicationInterval, func() { cell.publish() })
+		hardware.Repeat(time.Second, cell.checkTrueLimit)
 	}
 	for _, shard := range w.shards {
 		policy := &ledgerpb.Policy{ApprovalThreshold: approvalThreshold, CellTimeout: world.DrawOne[int64](w.World, 0, 3_000), PlatformTimeout: world.DrawOne[int64](w.World, 0, 5_000)}
@@ -111,7 +115,7 @@ func (w *fleetWorkload) findUnfinishedWork() string {
 		if tasks := listByKey(shard.liveTasks); len(tasks) > 0 {
 			return fmt.Sprintf("%v is unfinished", taskSummary{tasks[0]})
 		}
-		if problem := w.findLaggingReplica(shard); problem != "" {
+		if problem := cmp.Or(w.findUnrepairedObject(shard), w.findLaggingReplica(shard)); problem != "" {
 			return problem
 		}
 	}
@@ -121,6 +125,27 @@ func (w *fleetWorkload) findUnfinishedWork() string {
 		}
 		if len(cell.agent.jobs) > 0 || cell.agent.draw.Power > 0 {
 			return fmt.Sprintf("%s has %d jobs and draws %+v after every task has finished", cell.name, len(cell.agent.jobs), cell.agent.draw)
+		}
+		for _, id := range slices.Sorted(maps.Keys(cell.disk.objects)) {
+			if object := cell.shard.objects[id]; object.Deleted || ledger.FindReplica(object, cell.name) == nil {
+				return fmt.Sprintf("%s still stores the released object %d", cell.name, id)
+			}
+		}
+	}
+	return ""
+}
+
+// findUnrepairedObject describes an object that has an intact copy, but too few of them.
+func (w *fleetWorkload) findUnrepairedObject(shard *ledgerChecker) string {
+	for _, object := range listByKey(shard.objects) {
+		intactCount := 0
+		for _, replica := range object.Replicas {
+			if w.findCell(replica.Cell).disk.findIntactVersion(object.Id, object.Content) != nil {
+				intactCount++
+			}
+		}
+		if !object.Deleted && intactCount > 0 && intactCount < shard.countRequiredCopies() {
+			return fmt.Sprintf("an object has %d intact copies: %v", intactCount, object)
 		}
 	}
 	return ""

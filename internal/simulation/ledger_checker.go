@@ -24,7 +24,8 @@ type ledgerChecker struct {
 	cells     map[string]*ledgerpb.Cell
 	objects   map[uint64]*ledgerpb.Object
 	// lastDigests holds each task's last committed output.
-	lastDigests map[uint64]string
+	lastDigests      map[uint64]string
+	committedDigests map[string]bool
 	// holders lists the cells that have stored a version and have not deleted it. A
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
@@ -40,6 +41,7 @@ func newLedgerChecker(g *group) *ledgerChecker {
 	return &ledgerChecker{
 		group: g, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
+		committedDigests: map[string]bool{},
 	}
 }
 
@@ -173,7 +175,7 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 		if output.Name != l.lastDigests[task.Id] {
 			c.Failf("P3: task %d committed an output that follows %q after output %q", task.Id, output.Name, l.lastDigests[task.Id])
 		}
-		l.lastDigests[task.Id] = output.Digest
+		l.lastDigests[task.Id], l.committedDigests[output.Digest] = output.Digest, true
 	}
 	if tree := content.GetResultTree(); len(tree) > 0 {
 		if string(tree) != "tree:"+l.lastDigests[task.Id] {
@@ -183,16 +185,20 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 	}
 }
 
-// checkCopies requires three real copies of a new checkpoint, or one on every healthy cell.
-func (l *ledgerChecker) checkCopies(id uint64, content *ledgerpb.Content) {
+// countRequiredCopies returns three, or the number of healthy cells if that is less.
+func (l *ledgerChecker) countRequiredCopies() int {
 	healthyCount := 0
 	for _, cell := range l.cells {
 		if cell.Liveness != ledgerpb.Liveness_LIVENESS_LOST && !cell.Draining && !cell.Telemetry.GetDegraded() {
 			healthyCount++
 		}
 	}
-	if holders := l.holders[getVersionKey(id, content)]; len(holders) < max(1, min(3, healthyCount)) {
-		l.cluster.Failf("P3: task %d acknowledged a checkpoint that only %v have stored, with %d healthy cells", id, holders, healthyCount)
+	return max(1, min(3, healthyCount))
+}
+
+func (l *ledgerChecker) checkCopies(id uint64, content *ledgerpb.Content) {
+	if holders := l.holders[getVersionKey(id, content)]; len(holders) < l.countRequiredCopies() {
+		l.cluster.Failf("P3: task %d acknowledged a checkpoint that only %v have stored, expected %d copies", id, holders, l.countRequiredCopies())
 	}
 }
 
@@ -220,16 +226,7 @@ func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 	if cell == nil {
 		return
 	}
-	var segments []*ledgerpb.Segment
-	for _, task := range l.liveTasks {
-		if task.Cell == cell.Name {
-			segments = append(segments, task.Reservation...)
-		}
-		if move := task.Move; move.GetTarget() == cell.Name {
-			segments = append(append(segments, move.Reservation...), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
-		}
-	}
-	times := []int64{l.time}
+	segments, times := l.listSegments(cell.Name), []int64{l.time}
 	for _, segment := range segments {
 		times = append(times, max(l.time, segment.Start))
 	}
@@ -240,6 +237,19 @@ func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 	for _, time := range slices.Compact(times) {
 		l.checkBudgetAt(cell, segments, time)
 	}
+}
+
+// listSegments returns every reservation on the named cell, in no particular order.
+func (l *ledgerChecker) listSegments(cellName string) (segments []*ledgerpb.Segment) {
+	for _, task := range l.liveTasks {
+		if task.Cell == cellName {
+			segments = append(segments, task.Reservation...)
+		}
+		if move := task.Move; move.GetTarget() == cellName {
+			segments = append(append(segments, move.Reservation...), &ledgerpb.Segment{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat})
+		}
+	}
+	return segments
 }
 
 func (l *ledgerChecker) checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) {

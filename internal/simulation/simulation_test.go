@@ -91,7 +91,7 @@ func TestLogWorkload(t *testing.T) {
 
 func TestFleetWorkload(t *testing.T) {
 	totals := runSeeds(t, WorkloadFleet, 200)
-	requireCoverage(t, totals, "moves committed", "jobs restored", "copies repaired", "stale reports refused", "deadline checks",
+	requireCoverage(t, totals, "moves committed", "jobs restored", "copies repaired", "stale reports refused", "deadline checks", "checkpoint requests answered",
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL")
 }
 

@@ -1,0 +1,73 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// programInterval is the granularity at which exec jobs make progress.
+const programInterval = 250 * time.Millisecond
+
+// job is a driver instance. Its outputs are random, and each names the digest of the
+// one before it, so that two instances of a task never produce the same history.
+type job struct {
+	task *ledgerpb.Task
+	jobState
+	share float64
+	// hasRun is set if the job has had power since its last capture.
+	hasRun    bool
+	hasExited bool
+	// An exec job waits while it has a ticket. requestedDigest is its last output before the request.
+	ticket          uint64
+	requestedDigest string
+}
+
+// jobState is what a checkpoint saves.
+type jobState struct {
+	lastDigest string
+	runTime    time.Duration
+}
+
+// runPrograms advances the exec jobs. A program may finish early or overrun, fail, and ask for checkpoints.
+func (a *agent) runPrograms() {
+	w := a.fleet
+	for _, job := range listByKey(a.jobs) {
+		task := job.task
+		if task.Spec.Exec == nil || job.share == 0 || job.hasExited || job.ticket != 0 {
+			continue
+		}
+		job.runTime += time.Duration(job.share * float64(programInterval))
+		neededPercent := [...]int64{50, 90, 130}[task.Id%3]
+		switch isFailing := w.DrawPercent(2); {
+		case isFailing:
+			job.hasExited = true
+			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, 1, "")
+		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
+			job.hasExited = true
+			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, 0, "")
+		case w.DrawPercent(5):
+			job.ticket, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
+		}
+	}
+}
+
+// SetPowerShare implements core.Effects.
+func (a *agent) SetPowerShare(taskID uint64, share float64) {
+	if job := a.jobs[taskID]; job != nil {
+		job.hasRun, job.share = job.hasRun || job.share > 0, share
+	}
+}
+
+// AcknowledgeRequests implements core.Effects.
+func (a *agent) AcknowledgeRequests(taskID, ticket uint64) {
+	job := a.jobs[taskID]
+	if job.ticket == 0 || ticket < job.ticket {
+		return
+	}
+	job.ticket = 0
+	a.fleet.counters["checkpoint requests answered"]++
+	if job.requestedDigest != "" && !a.cell.shard.committedDigests[job.requestedDigest] {
+		a.fleet.Failf("P3: task %d was told that its checkpoint is acknowledged, but output %s is not committed", taskID, job.requestedDigest)
+	}
+}
