@@ -36,9 +36,7 @@ func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
 	if !o.isHeld && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
 		c.invalidateCheck(o)
 	}
-	if j := c.findJob(objectID); j != nil {
-		j.wakeAt = 0
-	}
+	c.wakeJob(objectID)
 }
 
 // EndPush ends a push that BeginPush admitted.

@@ -107,10 +107,10 @@ func (c *Cell) enforceLimits() {
 	if b.demand.fitsIn(presentLimit) {
 		c.applyGrants(c.visitedJobs, nil)
 		if b.granted != b.demand { // A cut has ended.
-			c.applyGrants(c.jobs, nil)
+			c.applyGrants(c.jobs.all, nil)
 		}
 	} else {
-		jobs := slices.DeleteFunc(slices.Clone(c.jobs), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
+		jobs := slices.DeleteFunc(slices.Clone(c.jobs.all), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
 		grants := shed(jobs, limit)
 		if jobHeat = sumLoads(grants).heat; jobHeat > presentLimit.heat {
 			// Increases wait, so that a new job does not displace one that runs.

@@ -15,9 +15,7 @@
 package core
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -64,7 +62,7 @@ type Cell struct {
 	// reporters maps a report's number to the job that awaits its result.
 	reporters map[uint64]*job
 
-	jobs []*job // in order of id
+	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
 	visitedJobs []*job
 	// queuedMoveCount counts the moves that are not admitted to the link.
@@ -93,7 +91,7 @@ func NewCell(config Config, effects Effects) *Cell {
 // exited, and so remain valid if this process has replaced another.
 func (c *Cell) ListRetained() []*ledgerpb.Instance {
 	var retained []*ledgerpb.Instance
-	for _, j := range c.jobs {
+	for _, j := range c.jobs.all {
 		if j.phase == phaseExited {
 			retained = append(retained, j.identify())
 		}
@@ -119,12 +117,12 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.setReconciliation(update.Record.Reconciliation)
 	}
 	for _, task := range update.Tasks {
-		j := c.getJob(task.Id)
-		j.task, j.wakeAt = task, 0
+		c.getJob(task.Id).task = task
+		c.wakeJob(task.Id)
 	}
 	for _, id := range update.RemovedTaskIds {
-		if j := c.findJob(id); j != nil {
-			j.task, j.wakeAt = nil, 0
+		if j := c.wakeJob(id); j != nil {
+			j.task = nil
 		}
 	}
 	for _, record := range update.Objects {
@@ -142,7 +140,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 func (c *Cell) clearSchedule() {
 	c.isSynchronized, c.hasSchedule = true, true
 	clear(c.reporters)
-	for _, j := range c.jobs {
+	for _, j := range c.jobs.all {
 		j.task, j.report = nil, pendingReport{}
 	}
 	for _, o := range c.store.objects {
@@ -180,7 +178,7 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 	case operation.Task == nil:
 		c.completeObjectOperation(c.findObject(operation.ID), result)
 	default:
-		c.completeJobOperation(c.findJob(operation.ID), result)
+		c.completeJobOperation(c.wakeJob(operation.ID), result)
 	}
 }
 
@@ -188,61 +186,32 @@ func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result)
 func (c *Cell) Advance(now int64) {
 	c.now = max(c.now, now)
 	c.advanceObjects()
-	for _, j := range c.jobs {
-		if j.wakeAt <= c.now {
-			c.advanceJob(j)
+	for index, wakeAt := range c.jobs.wakeTimes {
+		if wakeAt <= c.now {
+			c.advanceJob(c.jobs.all[index])
 		}
 	}
 	c.admitMoves()
 	c.enforceLimits()
-	hasObsoleteJob := false
 	for _, j := range c.visitedJobs {
 		j.isVisited = false
 		c.scheduleWorkWake(j)
-		hasObsoleteJob = hasObsoleteJob || j.isObsolete
+		c.jobs.update(j)
 	}
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
-	if hasObsoleteJob {
-		c.jobs = slices.DeleteFunc(c.jobs, func(j *job) bool { return j.isObsolete })
-	}
 	c.advanceObjects()
-	c.wakeAt = min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory())
-	for _, j := range c.jobs {
-		c.wakeAt = min(c.wakeAt, j.wakeAt)
+	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory())
+	for _, jobWakeAt := range c.jobs.wakeTimes {
+		wakeAt = min(wakeAt, jobWakeAt)
 	}
+	c.wakeAt = wakeAt
 }
 
 // NextWakeTime returns the time at which Advance is due even without input.
 func (c *Cell) NextWakeTime() int64 { return c.wakeAt }
 
 func (c *Cell) getLedgerTime() int64 { return c.now + c.clockOffset }
-
-func (c *Cell) searchJobs(id uint64) (index int, exists bool) {
-	return slices.BinarySearchFunc(c.jobs, id, func(j *job, id uint64) int { return cmp.Compare(j.id, id) })
-}
-
-func (c *Cell) findJob(id uint64) *job {
-	if index, exists := c.searchJobs(id); exists {
-		return c.jobs[index]
-	}
-	return nil
-}
-
-// getJob is findJob, except that it creates a missing job.
-func (c *Cell) getJob(id uint64) *job {
-	index, exists := c.searchJobs(id)
-	if !exists {
-		c.jobs = slices.Insert(c.jobs, index, &job{id: id})
-	}
-	return c.jobs[index]
-}
-
-func (c *Cell) wakeJobs() {
-	for _, j := range c.jobs {
-		j.wakeAt = 0
-	}
-}
 
 // backoff spaces the retries of one piece of work exponentially.
 type backoff struct {

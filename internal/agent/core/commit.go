@@ -36,12 +36,11 @@ type commit struct {
 // RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
 // ticket that Effects.AcknowledgeRequests will name, or 0 if the instance is gone.
 func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (ticket uint64) {
-	j := c.findJob(taskID)
+	j := c.wakeJob(taskID)
 	if j == nil || j.epoch != epoch {
 		return 0
 	}
 	j.requestTicket++
-	j.wakeAt = 0
 	return j.requestTicket
 }
 

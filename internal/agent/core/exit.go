@@ -21,7 +21,7 @@ const (
 // NotifyExit records that a driver instance has ended by itself.
 func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, exitCode int32, failure string) {
 	c.now = max(c.now, now)
-	j := c.findJob(taskID)
+	j := c.wakeJob(taskID)
 	if j == nil || j.epoch != epoch {
 		return
 	}
@@ -32,7 +32,6 @@ func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, exitCode int32, failu
 	case phaseRunning:
 		c.exitInstance(j, exit)
 	}
-	j.wakeAt = 0
 }
 
 // endCompletedWork handles an instance that has done the work that its task

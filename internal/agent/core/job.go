@@ -22,7 +22,8 @@ const (
 
 // job is everything that the cell has for one task.
 type job struct {
-	id     uint64
+	id uint64
+	// wakeAt is computed by each advance of the job. Inputs use Cell.wakeJob instead.
 	wakeAt int64
 	// task is nil if the schedule omits the task.
 	task *ledgerpb.Task
@@ -108,10 +109,10 @@ func (c *Cell) visitJob(j *job) {
 
 func (c *Cell) advanceJob(j *job) {
 	j.wakeAt = Never
+	c.visitJob(j)
 	if !c.hasSchedule {
 		return // Only a schedule tells whether a saved exit is obsolete.
 	}
-	c.visitJob(j)
 	if j.phase != phaseAbsent && !c.isCurrent(j) {
 		c.removeInstance(j)
 	}
@@ -224,7 +225,7 @@ func (c *Cell) cancelOperation(j *job) {
 
 func (c *Cell) completeJobOperation(j *job, result Result) {
 	operation := j.operation
-	j.operation, j.wakeAt = nil, 0
+	j.operation = nil
 	c.countStaging(operation, -1)
 	if o := c.findObject(j.id); o != nil {
 		c.queueObject(o)

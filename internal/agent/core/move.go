@@ -78,7 +78,7 @@ func (c *Cell) admitMoves() {
 	}
 	var queued []*job
 	var link linkUsage
-	for _, j := range c.jobs {
+	for _, j := range c.jobs.all {
 		switch m := j.move; {
 		case m == nil:
 		case !m.isAdmitted:

@@ -104,9 +104,9 @@ func (o *object) findNewestVersion() *ledgerpb.Content {
 func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
 	o.record, o.replica, o.retry = record, ledger.FindReplica(record, c.config.Name), backoff{}
 	c.queueObject(o)
-	if j := c.findJob(o.id); j != nil {
+	if j := c.wakeJob(o.id); j != nil {
 		// New replicas may be what a failed commit was waiting for.
-		j.wakeAt, j.retry.retryAt = 0, 0
+		j.retry.retryAt = 0
 	}
 	if c.store.scrubAt == Never {
 		c.scheduleScrub()
@@ -228,9 +228,7 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	o.operation = nil
 	c.countOperation(operation, -1)
 	c.queueObject(o)
-	if j := c.findJob(o.id); j != nil {
-		j.wakeAt = 0
-	}
+	c.wakeJob(o.id)
 	switch {
 	case operation.Kind == OperationDelete && result.Status == StatusOK:
 		o.isStored, o.isSuspect = false, false

@@ -51,7 +51,8 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 		k.replicas = nil
 		j.retry.recordFailure(c.now)
 	}
-	j.report, j.wakeAt = pendingReport{}, 0
+	j.report = pendingReport{}
+	c.wakeJob(j.id)
 	return true
 }
 

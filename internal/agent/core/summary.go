@@ -16,7 +16,7 @@ type Summary struct {
 // Summarize returns the cell's present state.
 func (c *Cell) Summarize() Summary {
 	summary := Summary{IsSynchronized: c.isSynchronized, Reading: c.budget.reading, Draw: c.budget.draw, ObjectCount: len(c.store.objects)}
-	for _, j := range c.jobs {
+	for _, j := range c.jobs.all {
 		switch j.phase {
 		case phaseStarting, phaseRunning:
 			summary.InstanceCount++

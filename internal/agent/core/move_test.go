@@ -1,0 +1,142 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func newMove(attempt uint64) *pb.Move {
+	return &pb.Move{Attempt: attempt, Target: "a", Chain: []string{"a", "b"}}
+}
+
+// pauseForMove takes a move of a new job up to the replication of its handoff.
+func (h *harness) pauseForMove() (*pb.Task, *pb.Object) {
+	h.Helper()
+	task, object := h.startJob(1, hour)
+	task.Move = newMove(7)
+	h.put(task)
+	h.capture(core.PurposePrecopy)
+	h.elapse(400)
+	h.expectPower(100 * watt)
+	h.replicate("a", "b")
+	h.expectPower(0)
+	h.capture(core.PurposeHandoff)
+	return task, object
+}
+
+func TestSourceStaysPausedAfterHandoffUntilRecordChanges(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.pauseForMove()
+	h.replicate("a", "b")
+	first := takeReport(h, (*pb.Report).GetCheckpoint)
+	if first.MoveAttempt != 7 || first.Checkpoint.OutputCount != 2 || first.Checkpoint.WorkDone != 100*watt*400 {
+		t.Fatalf("handoff = %v, expected attempt 7 with both outputs and 400 ms of work", first)
+	}
+	h.disconnect()
+	h.elapse(600 * second)
+	h.connect(task, object)
+	h.expectPower(0)
+	if repeated := takeReport(h, (*pb.Report).GetCheckpoint); repeated.Checkpoint.Content != first.Checkpoint.Content {
+		t.Fatalf("report after the reconnection = %v, expected the same version", repeated)
+	}
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{1}})
+	h.complete(core.OperationStop, core.Result{})
+	h.expectNoOperation(core.OperationDelete)
+}
+
+func TestAbortResumesSourceAndKeepsStagedOutputs(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.pauseForMove()
+	h.replicate("b")
+	if failure := takeReport(h, (*pb.Report).GetMoveFailure); failure.FailedCell != "a" || failure.MoveAttempt != 7 || len(h.reports) != 0 {
+		t.Fatalf("reports = %v and %v, expected only a failure of cell a", failure, h.reports)
+	}
+	h.expectPower(0)
+	task.Move = nil
+	h.put(task)
+	h.expectPower(100 * watt)
+	if report := h.checkpoint(); report.MoveAttempt != 0 || len(report.Checkpoint.NewOutputs) != 3 {
+		t.Errorf("next checkpoint = %v, expected it to cover three outputs", report)
+	}
+}
+
+func TestSourceThatIsCutOffBeforeReportingResumes(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.pauseForMove()
+	h.disconnect()
+	h.replicate("a", "b")
+	h.elapse(5 * second)
+	h.expectPower(100 * watt)
+	h.connect(task, object)
+	if h.capture(core.PurposePrecopy); len(takeReports(h, (*pb.Report).GetCheckpoint)) != 0 {
+		t.Error("the abandoned handoff was reported although the job has run since")
+	}
+}
+
+func TestMoveWaitsForFetchingChainMember(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startJob(1, hour)
+	task.Move, object.Replicas[1].Fetching = newMove(7), true
+	h.put(task, object)
+	h.expectNoOperation(core.OperationCapture)
+	object.Replicas[1].Fetching = false
+	h.put(object)
+	h.capture(core.PurposePrecopy)
+}
+
+func TestJobsThatRewriteAllStateArePausedInOrderWithoutPrecopy(t *testing.T) {
+	h := newHarness(t)
+	var tasks []*pb.Task
+	for id := range uint64(5) {
+		task, _ := h.startJob(id+1, hour)
+		task.Spec.DirtyMillionths, task.Spec.CheckpointInterval, task.Move = 1e6, 100, newMove(100-id)
+		tasks = append(tasks, task)
+	}
+	h.apply(&agentpb.ScheduleUpdate{Tasks: tasks})
+	var ids []uint64
+	for _, operation := range h.operations {
+		ids = append(ids, operation.ID)
+	}
+	if !slices.Equal(ids, []uint64{5, 4}) {
+		t.Fatalf("captures of tasks %v, expected the two earliest attempts [5 4]", ids)
+	}
+	h.capture(core.PurposeHandoff)
+	h.replicate("a", "b")
+	h.expectPower(200 * watt)
+}
+
+func TestPrecopyRoundsAreBounded(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, 10*hour)
+	task.Spec.StateBytes, task.Move = 40e9, newMove(7)
+	task.Spec.CheckpointInterval = hour
+	h.put(task)
+	for range 3 {
+		h.capture(core.PurposePrecopy)
+		h.elapse(800 * second)
+		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 40e9})
+	}
+	h.capture(core.PurposeHandoff)
+}
+
+func TestTargetPreparesAndStartsOnlyAfterTransfer(t *testing.T) {
+	task := newTask(1, 100*watt, hour)
+	task.Spec.StateBytes, task.Cell, task.Move = 20e6, "a", &pb.Move{Attempt: 7, Target: self}
+	h := newHarness(t, task, newObject(1, nil))
+	h.cell.BeginPush(1, "a")
+	h.cell.RecordReceived(1, newContent(1, 1))
+	h.cell.EndPush(1)
+	h.cell.Advance(h.now)
+	h.complete(core.OperationPrepare, core.Result{})
+	h.expectNoOperation(core.OperationStart)
+
+	task.Cell, task.Epoch, task.Move, task.Checkpoint = self, 2, nil, &pb.Checkpoint{Content: newContent(1, 2)}
+	h.put(task, newObject(1, newContent(1, 2)))
+	h.expectNoOperation(core.OperationStop)
+	h.complete(core.OperationStart, core.Result{})
+	h.expectPower(100 * watt)
+}
