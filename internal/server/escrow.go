@@ -10,8 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -71,47 +69,21 @@ func (s *Server) listTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error)
 
 func (s *Server) readAccounts(ctx context.Context, tenant string, shardCount uint32) ([]account, error) {
 	accounts := make([]account, shardCount)
-	return accounts, forEachShard(shardCount, func(shard uint32) (err error) {
-		accounts[shard], err = s.readAccount(ctx, tenant, shard)
-		return err
+	return accounts, forEachShard(shardCount, func(shard uint32) error {
+		result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}})
+		if err != nil {
+			return err
+		}
+		read := account{share: &ledgerpb.Quota{}, held: result.Held, waiting: result.Waiting}
+		if len(result.Quotas) > 0 {
+			read.share = result.Quotas[0]
+		}
+		if len(result.Usage) > 0 {
+			read.usage, read.held.StorageBytes = result.Usage[0], result.Usage[0].StorageBytes
+		}
+		accounts[shard] = read
+		return nil
 	})
-}
-
-func (s *Server) readAccount(ctx context.Context, tenant string, shard uint32) (account, error) {
-	read := account{share: &ledgerpb.Quota{}, held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
-	collect := func(page *shardpb.QueryResult) {
-		for _, share := range page.Quotas {
-			read.share = share
-		}
-		for _, usage := range page.Usage {
-			read.usage, read.held.StorageBytes = usage, usage.StorageBytes
-		}
-		for _, task := range page.Tasks {
-			read.addTask(task)
-		}
-	}
-	liveTasks := &storepb.TaskFilter{Tenant: tenant, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED}}
-	for _, query := range []*shardpb.Query{
-		{Kind: &shardpb.Query_Quotas{Quotas: tenant}}, {Kind: &shardpb.Query_Usage{Usage: tenant}}, {Kind: &shardpb.Query_Tasks{Tasks: liveTasks}},
-	} {
-		if err := s.queryEveryPage(ctx, shard, query, collect); err != nil {
-			return account{}, err
-		}
-	}
-	return read, nil
-}
-
-func (a *account) addTask(task *ledgerpb.Task) {
-	a.held.LiveTasks++
-	amounts := &ledgerpb.Quota{RunningPower: task.Spec.Power, ReservedWork: max(0, ledger.ComputeTotalWork(task)-task.WorkDone)}
-	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
-		amounts.CriticalPower = task.Spec.Power
-	}
-	if len(task.Reservation) > 0 {
-		addAmounts(a.held, amounts)
-	} else if task.Decision.GetOutcome() != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
-		addAmounts(a.waiting, amounts)
-	}
 }
 
 // divideAmount splits total among shards. Each keeps what it holds; waiting

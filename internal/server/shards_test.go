@@ -128,6 +128,8 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	c.killServer("s1")
 	c.startServer("s1")
 	c.waitUntilReady()
+	// A raw stream does not resume, so it must not open on a connection from before the restart.
+	c.connect()
 	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{Cursor: cursor}))
 	// Three empty responses take longer than the router waits for a leader.
 	for range 3 {
