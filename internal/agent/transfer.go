@@ -90,9 +90,14 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 	return grant, nil
 }
 
+// recordReceived runs before the receipt is sent. A move's target holds back that
+// of a pre-copy until it has restored it, or the restore would fall in the pause.
 func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	c.update(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
+	if _, hasLabel := readLabel(snapshot); !hasLabel {
+		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.core.IsPreparing(uint64(snapshot.Object)) }) // It fails only at shutdown.
+	}
 }
 
 // dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.

@@ -39,6 +39,12 @@ func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
 	c.wakeJob(objectID)
 }
 
+// IsPreparing reports whether the directories of a task that is moving here are being written.
+func (c *Cell) IsPreparing(taskID uint64) bool {
+	j := c.findJob(taskID)
+	return j != nil && j.task != nil && j.phase == phaseAbsent && j.operation != nil
+}
+
 // EndPush ends a push that BeginPush admitted.
 func (c *Cell) EndPush(objectID uint64) {
 	o := c.findObject(objectID)
