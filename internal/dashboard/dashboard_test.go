@@ -161,3 +161,22 @@ func TestViewersShareOneSummary(t *testing.T) {
 		t.Errorf("%d viewers caused %d listings, expected them to share", viewerCount, callCount.Load())
 	}
 }
+
+func TestSlowRenewalDoesNotHoldViewers(t *testing.T) {
+	var callCount atomic.Int64
+	listCells := newCellLister(1, &callCount)
+	handler := dashboard.NewFleetHandler(func(ctx context.Context, request *umbrav1.ListCellsRequest) (*umbrav1.ListCellsResponse, error) {
+		if callCount.Load() > 0 {
+			callCount.Add(1)
+			<-t.Context().Done()
+		}
+		return listCells(ctx, request)
+	})
+	clustertest.WaitUntil(t, "a viewer is served during a renewal", func() bool {
+		recorder := httptest.NewRecorder()
+		if handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, dashboard.FleetPath, nil)); !strings.Contains(recorder.Body.String(), "p0-c0") {
+			t.Fatalf("response = %q, expected the first summary", recorder.Body)
+		}
+		return callCount.Load() == 2
+	})
+}

@@ -7,10 +7,11 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -25,6 +26,9 @@ const (
 	minSummaryAge    = time.Second
 	summaryAgeFactor = 4
 	summaryTimeout   = 10 * time.Second
+	// A viewer waits this long for a new summary before it gets the previous one, if that is recent.
+	maxRenewalWait = 250 * time.Millisecond
+	maxSummaryAge  = 30 * time.Second
 )
 
 // ListCellsFunc is the FleetService method of that name, without authorization.
@@ -32,11 +36,14 @@ type ListCellsFunc func(context.Context, *umbrav1.ListCellsRequest) (*umbrav1.Li
 
 type fleetHandler struct {
 	listCells ListCellsFunc
+	renewals  singleflight.Group
+	latest    atomic.Pointer[summaryResult]
+}
 
-	mutex     sync.Mutex
-	summary   []byte
-	err       error
-	expiresAt time.Time
+type summaryResult struct {
+	content           []byte
+	err               error
+	readAt, expiresAt time.Time
 }
 
 // NewFleetHandler returns the handler of FleetPath. The caller must restrict it to operators.
@@ -45,29 +52,46 @@ func NewFleetHandler(listCells ListCellsFunc) http.Handler {
 }
 
 func (h *fleetHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	summary, err := h.getSummary(request.Context())
-	if err != nil {
-		http.Error(writer, status.Convert(err).Message(), http.StatusServiceUnavailable)
+	summary := h.getSummary(request.Context())
+	if summary.err != nil {
+		http.Error(writer, status.Convert(summary.err).Message(), http.StatusServiceUnavailable)
 		return
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
-	_, _ = writer.Write(summary) // The viewer has left.
+	_, _ = writer.Write(summary.content) // An error means that the viewer has left.
 }
 
-func (h *fleetHandler) getSummary(ctx context.Context) ([]byte, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if startTime := time.Now(); !startTime.Before(h.expiresAt) {
-		// Other viewers wait for this result, so the first one's departure does not cancel it.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), summaryTimeout)
-		defer cancel()
-		h.summary, h.err = h.readSummary(ctx)
-		if h.expiresAt = time.Now().Add(minSummaryAge); h.err == nil {
-			h.expiresAt = time.Now().Add(max(minSummaryAge, summaryAgeFactor*time.Since(startTime)))
-		}
+func (h *fleetHandler) getSummary(ctx context.Context) *summaryResult {
+	latest := h.latest.Load()
+	if latest != nil && time.Now().Before(latest.expiresAt) {
+		return latest
 	}
-	return h.summary, h.err
+	// Viewers share a renewal, so the first one's departure does not cancel it.
+	renewed := h.renewals.DoChan("", func() (any, error) {
+		h.renewSummary(context.WithoutCancel(ctx))
+		return nil, nil
+	})
+	var timeout <-chan time.Time
+	if latest != nil && time.Since(latest.readAt) < maxSummaryAge {
+		timeout = time.After(maxRenewalWait)
+	}
+	select {
+	case <-renewed:
+	case <-timeout:
+	}
+	return h.latest.Load()
+}
+
+func (h *fleetHandler) renewSummary(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, summaryTimeout)
+	defer cancel()
+	result, lifetime := &summaryResult{readAt: time.Now()}, minSummaryAge
+	if result.content, result.err = h.readSummary(ctx); result.err == nil {
+		lifetime = max(lifetime, summaryAgeFactor*time.Since(result.readAt))
+	}
+	result.expiresAt = time.Now().Add(lifetime)
+	h.latest.Store(result)
 }
 
 // fleetSummary has a row for each cell, sorted by platform and name.

@@ -14,7 +14,7 @@ function describeConditions(cell) {
   return [cell.safetyAlarm && "limit below the safety share", cell.telemetryStale && "stale telemetry", cell.inEclipse && "in eclipse"].filter(Boolean).join(", ");
 }
 
-export function createTotals({ cells, platforms }) {
+export function createTotals({ time, cells, platforms }) {
   const sumColumn = (column) => cells.reduce((sum, cell) => sum + cell[column], 0);
   const createTile = (label, value, note) =>
     createElement("div", { class: "card" }, createElement("span", { class: "muted" }, label), createElement("strong", {}, value), createElement("span", { class: "muted" }, note));
@@ -24,7 +24,7 @@ export function createTotals({ cells, platforms }) {
     createBudgetTile("Heat reserved", sumColumn("reservedHeatWatts"), sumColumn("heatLimitWatts")),
     createTile("Jobs", formatCount(sumColumn("jobCount")), `on ${formatCount(cells.filter((cell) => cell.jobCount > 0).length)} cells`),
     createTile("In eclipse", formatCount(platforms.filter((platform) => platform.inEclipse).length), `of ${formatCount(platforms.length)} platforms`),
-    createTile("Need attention", formatCount(cells.filter(needsAttention).length), `of ${formatCount(cells.length)} cells`),
+    createTile("Need attention", formatCount(cells.filter(needsAttention).length), `of ${formatCount(cells.length)} cells, as of ${new Date(time).toLocaleTimeString("en-GB", { timeZone: "UTC" })}`),
   ];
 }
 
