@@ -279,7 +279,7 @@ func (t *treeCapture) readSegment(part segment, scratch *buffer) error {
 	for index := dataOffset / t.chunkSize; index < part.end; index++ {
 		data := memory[:getChunk(part.file, t.chunkSize, index).size]
 		readCount, err := file.ReadAt(data, index*t.chunkSize)
-		if err != nil && err != io.EOF {
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		clear(data[readCount:])

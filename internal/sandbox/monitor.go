@@ -17,31 +17,44 @@ import (
 const (
 	memoryCheckInterval  = 50 * time.Millisecond
 	storageCheckInterval = 200 * time.Millisecond
-	// A check that is slow, as with very many files, is repeated less often, so that
-	// it takes at most one part in checkCostRatio of a core.
-	checkCostRatio = 20
+	// A walk of very many files is repeated less often, so that it takes at most one
+	// part in storageCheckCostRatio of a core.
+	storageCheckCostRatio = 20
+	// Each directory entry after the first freeEntryCount counts as entryBytes of
+	// storage, which bounds the inodes and the manifest.
+	freeEntryCount = 1000
+	entryBytes     = 128
 )
 
 // The functions of this file read /proc and the job's files while the job changes
 // them, so whatever has vanished counts as zero.
 
-// monitorLimit sends an exit once measure exceeds limit.
-func monitorLimit(exits chan<- Exit, name string, limit int64, interval time.Duration, measure func(limit int64) int64) {
+// monitorLimit sends the first violation that check returns. It waits interval
+// between checks, or costRatio times as long as the last one took.
+func monitorLimit(exits chan<- Exit, check func() *Exit, interval, costRatio time.Duration) {
 	for {
 		startedAt := time.Now()
-		if violation := checkLimit(name, limit, measure); violation != nil {
+		if violation := check(); violation != nil {
 			exits <- *violation
 			return
 		}
-		time.Sleep(max(interval, checkCostRatio*time.Since(startedAt)))
+		time.Sleep(max(interval, costRatio*time.Since(startedAt)))
 	}
 }
 
-func checkLimit(name string, limit int64, measure func(limit int64) int64) *Exit {
-	if used := measure(limit); used > limit {
-		return &Exit{Code: killedCode, Failure: fmt.Sprintf("the job used %d bytes, more than its %s=%d", used, name, limit)}
+func (s Spec) checkMemory() *Exit {
+	return compareUsage("memory_bytes", measureMemory(s.MemoryBytes), s.MemoryBytes)
+}
+
+func (s Spec) checkStorage() *Exit {
+	return compareUsage("state_bytes", measureStorage(), s.StorageBytes)
+}
+
+func compareUsage(name string, usedBytes, limitBytes int64) *Exit {
+	if usedBytes <= limitBytes {
+		return nil
 	}
-	return nil
+	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the job used %d bytes, more than its %s=%d", usedBytes, name, limitBytes)}
 }
 
 // listJobProcesses returns the /proc directories of all but the supervisor.
@@ -114,7 +127,7 @@ func sumProcessMemory(fileName string, fieldNames ...string) (byteCount int64) {
 func measureMemory(limit int64) int64 {
 	var temporary unix.Statfs_t
 	_ = unix.Statfs("/tmp", &temporary)
-	fileBytes := int64(temporary.Blocks-temporary.Bfree)*temporary.Bsize + sumUnlinkedFiles(func(device uint64) bool {
+	fileBytes := int64(temporary.Blocks-temporary.Bfree)*temporary.Bsize + sumSharedSegments() + sumUnlinkedFiles(func(device uint64) bool {
 		return device != getDevice(WorkingDirectory) && device != getDevice("/tmp")
 	})
 	if estimate := fileBytes + sumProcessMemory("status", "RssAnon", "RssShmem", "VmSwap"); estimate <= limit {
@@ -124,12 +137,30 @@ func measureMemory(limit int64) int64 {
 	return sumProcessMemory("smaps_rollup", "Pss_Anon", "SwapPss") + max(fileBytes, sumProcessMemory("smaps_rollup", "Pss_Shmem"))
 }
 
+// sumSharedSegments returns the resident size of the System V shared memory,
+// which outlives the processes that attach it.
+func sumSharedSegments() (byteCount int64) {
+	const residentColumn = 14
+	content, _ := os.ReadFile("/proc/sysvipc/shm")
+	for line := range strings.Lines(string(content)) {
+		if columns := strings.Fields(line); len(columns) > residentColumn {
+			size, _ := strconv.ParseInt(columns[residentColumn], 10, 64)
+			byteCount += size
+		}
+	}
+	return byteCount
+}
+
 // measureStorage returns the data in the working directory. Holes do not count,
 // nor does rounding up to a block.
-func measureStorage(int64) int64 {
+func measureStorage() int64 {
 	byteCount := sumUnlinkedFiles(func(device uint64) bool { return device == getDevice(WorkingDirectory) })
 	seenInodes := map[uint64]bool{}
+	entryCount := 0
 	_ = filepath.WalkDir(WorkingDirectory, func(_ string, entry fs.DirEntry, err error) error {
+		if entryCount++; entryCount > freeEntryCount {
+			byteCount += entryBytes
+		}
 		if err != nil || !entry.Type().IsRegular() {
 			return nil
 		}

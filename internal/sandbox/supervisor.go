@@ -20,7 +20,7 @@ const (
 	throttlePeriod    = 100 * time.Millisecond
 	pausePollInterval = time.Millisecond
 	// A stopped job can wake itself with a timer that sends SIGCONT. It is killed
-	// when maxWakeCount consecutive periods find it running.
+	// when maxWakeCount periods of one suspension find it running.
 	maxWakeCount = 10
 
 	signalCodeBase = 128
@@ -146,9 +146,10 @@ func (s *supervisor) holdJob() (time.Duration, *Exit) {
 		s.reportedPauseNumber = s.order.PauseNumber
 		s.sendEvent(event{PauseNumber: s.order.PauseNumber})
 	}
-	if !isRunning {
-		s.wakeCount = 0
-	} else if s.wakeCount++; s.wakeCount > maxWakeCount {
+	if isRunning {
+		s.wakeCount++
+	}
+	if s.wakeCount > maxWakeCount {
 		return 0, &Exit{Code: killedCode, Failure: "the job sent itself SIGCONT while it was suspended"}
 	}
 	return throttlePeriod, nil
@@ -188,8 +189,8 @@ func (s *supervisor) startCommand() error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	go s.reapProcesses(pid)
-	go monitorLimit(s.exits, "memory_bytes", s.setup.MemoryBytes, memoryCheckInterval, measureMemory)
-	go monitorLimit(s.exits, "state_bytes", s.setup.StorageBytes, storageCheckInterval, measureStorage)
+	go monitorLimit(s.exits, s.setup.checkMemory, memoryCheckInterval, 1)
+	go monitorLimit(s.exits, s.setup.checkStorage, storageCheckInterval, storageCheckCostRatio)
 	return nil
 }
 
@@ -204,7 +205,7 @@ func (s *supervisor) reapProcesses(commandPID int) {
 		exit.Code = signalCodeBase + int(status.Signal())
 	}
 	// A short job may break the limit between two checks.
-	if violation := checkLimit("state_bytes", s.setup.StorageBytes, measureStorage); violation != nil {
+	if violation := s.setup.checkStorage(); violation != nil {
 		exit = *violation
 	}
 	s.exits <- exit

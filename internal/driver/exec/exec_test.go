@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -45,6 +48,16 @@ func runJobHelper(action string, arguments []string) error {
 		memory := slices.Repeat([]byte{1}, 200<<20)
 		time.Sleep(time.Hour)
 		return fmt.Errorf("kept %d bytes", len(memory))
+	case "detach": // leaves memory that no process maps
+		id, err := unix.SysvShmGet(unix.IPC_PRIVATE, 30<<20, 0o600)
+		if err != nil {
+			return err
+		}
+		memory, err := unix.SysvShmAttach(id, 0, 0)
+		clear(memory)
+		return err
+	case "wake":
+		return runWithWakeTimer()
 	case "spawn": // os/exec uses vfork
 		for {
 			if err := osexec.Command("sh", "-c", "echo x >> file").Run(); err != nil {
@@ -53,6 +66,21 @@ func runJobHelper(action string, arguments []string) error {
 		}
 	}
 	return client.Checkpoint(context.Background())
+}
+
+// runWithWakeTimer keeps postponing a POSIX timer that sends SIGCONT, so the timer
+// fires shortly after each stop.
+func runWithWakeTimer() error {
+	event := [16]int32{2: int32(unix.SIGCONT)} // struct sigevent
+	delay := unix.ItimerSpec{Value: unix.NsecToTimespec(20e6)}
+	var timer int32
+	_, _, errno := unix.Syscall(unix.SYS_TIMER_CREATE, unix.CLOCK_MONOTONIC, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&timer)))
+	for errno == 0 {
+		_, _, errno = unix.Syscall6(unix.SYS_TIMER_SETTIME, uintptr(timer), 0, uintptr(unsafe.Pointer(&delay)), 0, 0, 0)
+		fmt.Print(".")
+		time.Sleep(time.Millisecond)
+	}
+	return errno
 }
 
 func requireNoError(t *testing.T, err error) {
@@ -178,7 +206,9 @@ func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
 
 func TestJobOverItsLimitFails(t *testing.T) {
 	for script, expected := range map[string]string{
-		"umbra allocate": "memory_bytes=104857600",
+		"for i in 1 2 3 4; do umbra detach; done; sleep 600":             "memory_bytes=104857600",
+		"seq 9000 | xargs touch":                                         "state_bytes=1000000",
+		"umbra allocate":                                                 "memory_bytes=104857600",
 		"head -c 2000000 /dev/zero > file; sleep 600":                    "state_bytes=1000000",
 		"head -c 2000000 /dev/zero > file":                               "state_bytes=1000000",
 		"exec 3>file; rm file; head -c 2000000 /dev/zero >&3; sleep 600": "state_bytes=1000000",
@@ -228,6 +258,27 @@ func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		return j.readState("file") == before
 	})
+}
+
+func TestJobCannotKeepRunningThroughSuspension(t *testing.T) {
+	j := startScript(t, "umbra wake")
+	waitUntil(t, "the timer is set", func() bool { return j.readLog(joblog.Stdout) != "" })
+	j.SetPowerShare(0)
+	// A starved process may miss its timer, and then stays stopped.
+	for {
+		before := j.readLog(joblog.Stdout)
+		select {
+		case exit := <-j.exits:
+			if !strings.Contains(exit.Failure, "SIGCONT") {
+				t.Errorf("exit = %+v, expected a failure that names SIGCONT", exit)
+			}
+			return
+		case <-time.After(5 * time.Second):
+			if j.readLog(joblog.Stdout) == before {
+				return
+			}
+		}
+	}
 }
 
 func TestStopEndsDetachedProcesses(t *testing.T) {
