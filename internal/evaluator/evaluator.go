@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -31,17 +32,12 @@ const (
 // sampleCount is how many times a run measures the use of the budget.
 const sampleCount = 600
 
+// maxTicksPerInstant, plus a tick for every ten live tasks, ends a run whose planner is in a livelock.
+const maxTicksPerInstant = 1_000
+
 // Evaluate runs the scenario at path.
 func Evaluate(path string) (*Report, error) {
 	outline, err := scenario.ReadOutline(path)
-	if err != nil {
-		return nil, err
-	}
-	bound, err := scenario.ComputeBound(path)
-	if err != nil {
-		return nil, err
-	}
-	greedyWattSeconds, err := runGreedy(path, outline)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +45,19 @@ func Evaluate(path string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := visitEvents(path, run.playEvent); err != nil {
+	var (
+		group             errgroup.Group
+		bound             scenario.Bound
+		greedyWattSeconds float64
+	)
+	group.Go(func() error { return visitEvents(path, run.playEvent) })
+	group.Go(func() (err error) {
+		if bound, err = scenario.ComputeBound(path); err == nil {
+			greedyWattSeconds, err = runGreedy(path, outline)
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 	return run.statistics.newReport(bound, greedyWattSeconds), nil
@@ -80,6 +88,10 @@ type run struct {
 	state   *ledger.State
 	planner *planner.Planner
 	now     int64
+
+	// tickCount counts the ticks at the time lastTickAt.
+	lastTickAt int64
+	tickCount  int
 
 	timers     *btree.BTreeG[timer]
 	timerCount int
@@ -168,6 +180,12 @@ func (r *run) advanceTo(end int64) error {
 			next.fire()
 			continue
 		}
+		if r.now != r.lastTickAt {
+			r.lastTickAt, r.tickCount = r.now, 0
+		}
+		if r.tickCount++; r.tickCount > maxTicksPerInstant+r.state.TaskCount()/10 {
+			return fmt.Errorf("planner still has work after %d ticks at one instant", r.tickCount)
+		}
 		r.callPlanner(func() { r.planner.Tick(r.now) })
 	}
 }
@@ -202,7 +220,7 @@ func (r *run) sampleBudget() {
 
 func (r *run) playEvent(event scenario.Event) error {
 	if err := r.advanceTo(toLedgerTime(event.GetTime())); err != nil {
-		return fmt.Errorf("ledger refused a transaction before %v: %w", event.GetTime(), err)
+		return fmt.Errorf("planner failed at %v: %w", r.getElapsed(), err)
 	}
 	switch event := event.(type) {
 	case *scenario.Submit:

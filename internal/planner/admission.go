@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -146,15 +148,19 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (cause, bool) {
 	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
 		return cause{umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork}, true
 	}
-	return p.checkQuota(task, &tenant{name: task.Tenant})
+	limits := p.getQuota(task.Tenant)
+	if total := p.state.Quota(task.Tenant).GetTotal(); total != nil {
+		// This shard's share of a cluster-wide limit can grow.
+		limits.runningPower, limits.reservedWork = cmp.Or(total.RunningPower, limits.runningPower), cmp.Or(total.ReservedWork, limits.reservedWork)
+	}
+	return limits.check(task, &tenant{})
 }
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
 func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, why cause) {
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
-	p.fleet.rankCells(now)
-	p.sampleCells(now, task, 2, search.probe)
+	p.fleet.sampleCells(now, task, 2, false, search.probe)
 	decision := rejectTask(now, task, why)
 	if search.best != nil {
 		decision.SuggestedDeadline = getEnd(search.getProfile()) + RejectionMargin
@@ -206,8 +212,7 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 		return
 	}
 	start := max(now, spec.EarliestStart)
-	p.fleet.rankCells(now)
-	p.sampleCells(now, task, probeCount, func(cell *cellEntry) bool {
+	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
 		free := cell.Timeline.MinimumFree(start, start+spec.Duration+getPaddingTime(spec)).Minus(p.newCellDemand(now, task, cell).Headroom)
 		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
 		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower {

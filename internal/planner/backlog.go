@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"math/bits"
-
 	"github.com/tidwall/btree"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -10,8 +8,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// minRetryDelay is the least milliseconds between two searches for one waiter.
-const minRetryDelay = 500
+// The delay between two searches for one waiter, in milliseconds, starts at
+// firstRetryDelay and grows by retryGrowthFactor times the waiter's age.
+const (
+	minRetryDelay     = 500
+	firstRetryDelay   = 2_000
+	retryGrowthFactor = 3
+)
 
 // backlog indexes the waiters: the tasks that need another transaction from the planner.
 //
@@ -34,46 +37,6 @@ type waiter struct {
 	alarm, retry, rank int64
 	tier               tier
 }
-
-// tier selects the queues that a waiter is in.
-type tier int8
-
-const (
-	tierWithinShare tier = iota
-	// tierOverShare gets only the load that no waiter of the first tier can use.
-	tierOverShare
-	// tierOverQuota is in no queue until its tenant's usage falls.
-	tierOverQuota
-	// tierUnqueued cannot use free load now.
-	tierUnqueued
-)
-
-// queueItem orders waiters by key, and then by age.
-type queueItem struct {
-	key    int64
-	id     uint64
-	waiter *waiter
-}
-
-func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.task.Id, w} }
-
-func (a queueItem) precedes(b queueItem) bool { return a.key < b.key || a.key == b.key && a.id < b.id }
-
-func newQueue() *btree.BTreeG[queueItem] {
-	return btree.NewBTreeGOptions(queueItem.precedes, btree.Options{NoLocks: true})
-}
-
-// sizeClassCount covers lowest powers from 1 W to 32 kW, in powers of two.
-const sizeClassCount = 16
-
-// waitQueues holds a pool's waiters by tier and size class, so that a search
-// for a waiter that fits a given free load skips the larger ones unseen.
-type waitQueues struct {
-	bySize [tierOverQuota][sizeClassCount]*btree.BTreeG[queueItem]
-	count  int
-}
-
-func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
 
 func newBacklog() backlog {
 	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue()}
@@ -102,7 +65,7 @@ func computeExpiry(task *ledgerpb.Task) int64 {
 }
 
 func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
-	w := &waiter{task: task, owner: owner, alarm: computeExpiry(task), retry: Never, rank: computeLatestStart(task), tier: tierUnqueued}
+	w := &waiter{task: task, owner: owner, alarm: computeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued}
 	now := p.state.Time()
 	p.backlog.waiters[task.Id] = w
 	switch {
@@ -118,7 +81,11 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 		p.setRetry(w, now)
 	}
 	p.backlog.alarms.Set(w.newItem(w.alarm))
-	if !isAwaitingApproval(task) && !ledger.IsStarted(task) && task.Spec.EarliestStart <= now {
+	switch {
+	case isAwaitingApproval(task) || ledger.IsStarted(task) || task.Spec.EarliestStart > now:
+	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
+		p.setTier(w, p.findTier(task, owner))
+	default:
 		p.setTier(w, tierWithinShare)
 	}
 }
@@ -140,89 +107,21 @@ func (p *Planner) setRetry(w *waiter, retry int64) {
 }
 
 // scheduleRetry sets the next search of a waiter whose last one failed. The delay
-// doubles with its age and halves toward its expiry, so a waiter of any
+// grows with its age and halves toward its expiry, so a waiter of any
 // lifetime searches a logarithmic number of times.
 func (p *Planner) scheduleRetry(now int64, w *waiter) {
-	retry := now + max(minRetryDelay, min(4*minRetryDelay+now-w.task.Decision.DecidedAt, (w.alarm-now)/2))
+	age := now - w.task.Decision.DecidedAt
+	retry := now + max(minRetryDelay, min(firstRetryDelay+retryGrowthFactor*age, (w.alarm-now)/2))
 	if earliestStart := w.task.Spec.EarliestStart; earliestStart > now {
 		retry = min(retry, earliestStart)
+	}
+	if bookingTime := p.computeBookingTime(w.task, p.classify(w.task, w.owner)); bookingTime > now {
+		retry = min(retry, bookingTime)
 	}
 	if retry >= w.alarm {
 		retry = Never
 	}
 	p.setRetry(w, retry)
-}
-
-// setTier moves the waiter to the queues of another tier.
-func (p *Planner) setTier(w *waiter, target tier) {
-	if w.tier == target {
-		return
-	}
-	item, owner, size := w.newItem(w.rank), w.owner, getSizeClass(w.task.Spec.MinPower)
-	var buffer [4]*pool
-	for _, pool := range p.fleet.listPools(w.task.Spec, buffer[:0]) {
-		queues := &pool.queues
-		if w.tier < tierOverQuota && queues.bySize[w.tier][size] != nil {
-			if _, found := queues.bySize[w.tier][size].Delete(item); found {
-				queues.count--
-			}
-		}
-		if target < tierOverQuota {
-			if queues.bySize[target][size] == nil {
-				queues.bySize[target][size] = newQueue()
-			}
-			queues.bySize[target][size].Set(item)
-			queues.count++
-		}
-	}
-	if target == tierOverShare || target == tierOverQuota {
-		if owner.demoted == nil {
-			owner.demoted = newQueue()
-		}
-		owner.demoted.Set(item)
-	} else if w.tier == tierOverShare || w.tier == tierOverQuota {
-		if owner.demoted.Delete(item); owner.demoted.Len() == 0 {
-			owner.demoted = nil
-		}
-	}
-	w.tier = target
-}
-
-// findTier returns the tier that the waiter belongs in, given its tenant's present usage.
-func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
-	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
-		return tierOverQuota
-	}
-	if p.classify(task, owner) == classOverShare {
-		return tierOverShare
-	}
-	return tierWithinShare
-}
-
-// promoteWaiters returns demoted waiters to a better tier, as far as their tenant's fallen usage allows.
-func (p *Planner) promoteWaiters() {
-	for len(p.tenants.underShare) > 0 && p.effort < tickEffort {
-		owner := p.tenants.underShare[0]
-		// usage assumes that each promoted waiter gets a reservation.
-		usage := *owner
-		for owner.demoted != nil {
-			item, _ := owner.demoted.Min()
-			w := item.waiter
-			target := p.findTier(w.task, &usage)
-			if target >= w.tier {
-				break
-			}
-			p.effort++
-			if w.tier == tierOverQuota {
-				p.setRetry(w, 0)
-			}
-			p.setTier(w, tierWithinShare)
-			usage.power += w.task.Spec.Power
-			usage.reservedWork += computeQuotaWork(w.task)
-		}
-		owner.isUnderShare = false
-		p.tenants.underShare = p.tenants.underShare[1:]
-	}
 }
 
 // serveAlarms starts the reservations that are due, and rejects the waiters that have expired.
@@ -322,11 +221,12 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 // another. Once its reservation is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	task := copyTask(old)
-	if displaced, found := p.continueTask(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED); found {
+	if displaced, found := p.continueTask(now, task, forceEvict); found {
 		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
 		return
 	}
-	if p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
+	// A silent cell may have finished the job, and its liveness decides what happens otherwise.
+	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
 		return
 	}
 	why := p.findObstacle(now, task, p.fleet.cells[task.Cell], false)

@@ -1,18 +1,9 @@
 package planner
 
-// The heaps that a cell is in. Each indexes cellEntry.heapIndexes.
-const (
-	fleetHeap = iota
-	platformHeap
-	visitHeap
-	heapKindCount
-)
-
 // cellHeap is a 4-ary min-heap of cells that supports changing a key. Keys are
 // stored inline, so a comparison touches no cell; container/heap would cost an
 // indirect call and a cache miss for each.
 type cellHeap struct {
-	kind  int
 	items []heapItem
 }
 
@@ -25,7 +16,7 @@ const heapArity = 4
 
 // put inserts the cell or changes its key.
 func (h *cellHeap) put(cell *cellEntry, key int64) {
-	index := int(cell.heapIndexes[h.kind])
+	index := int(cell.heapIndex)
 	if index < 0 {
 		index = len(h.items)
 		h.items = append(h.items, heapItem{})
@@ -37,11 +28,11 @@ func (h *cellHeap) put(cell *cellEntry, key int64) {
 
 // remove deletes the cell if it is present.
 func (h *cellHeap) remove(cell *cellEntry) {
-	index := int(cell.heapIndexes[h.kind])
+	index := int(cell.heapIndex)
 	if index < 0 {
 		return
 	}
-	cell.heapIndexes[h.kind] = -1
+	cell.heapIndex = -1
 	last := h.items[len(h.items)-1]
 	h.items = h.items[:len(h.items)-1]
 	if index < len(h.items) {
@@ -77,5 +68,5 @@ func (h *cellHeap) sift(index int, item heapItem) {
 
 func (h *cellHeap) store(index int, item heapItem) {
 	h.items[index] = item
-	item.cell.heapIndexes[h.kind] = int32(index)
+	item.cell.heapIndex = int32(index)
 }

@@ -10,9 +10,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// lossCost is the least cost of a plan that leaves a started task without a
-// profile. It exceeds the cost of any plan that only changes profiles.
-const lossCost = 1 << 20
+// maxRoomRounds bounds how often makeRoom fits a task again around the holders that could not yield.
+const maxRoomRounds = 3
 
 // cellPlan is a draft of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
@@ -32,7 +31,11 @@ type cellPlan struct {
 	holders []holder
 	// incoming is the profile of the task for which makeRoom made room.
 	incoming []timeline.Grant
-	cost     int64
+	// changedCount counts the changed holders. droppedWork sums the work done by
+	// those that have lost their profile, and droppedPeerWork leaves out those that rank may evict outright.
+	changedCount                 int
+	droppedWork, droppedPeerWork int64
+	rank                         class
 }
 
 // holder is a task with a reservation on the cell.
@@ -63,7 +66,7 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 		}
 		if profile := slices.Clip(grants[first:]); len(profile) > 0 {
 			plan.holders = append(plan.holders, holder{
-				task: task, rank: p.classify(task, p.getTenant(task.Tenant)), original: profile, profile: profile,
+				task: task, original: profile, profile: profile,
 				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
 			})
 		}
@@ -76,13 +79,25 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 func (c *cellPlan) shedTo(limits []timeline.Limit) {
 	c.budget.SetLimits(limits)
 	for index := range c.holders {
-		c.holders[index].canYield, c.holders[index].canLose = true, true
+		holder := &c.holders[index]
+		holder.rank = c.planner.classify(holder.task, c.planner.getTenant(holder.task.Tenant))
+		holder.canYield, holder.canLose = true, true
 	}
 	c.resolveOvercommit()
 }
 
+// force is how far a draft may go to make room for a task.
+type force int
+
+const (
+	// forcePostpone only changes the profiles of started tasks that still finish in time.
+	forcePostpone force = iota
+	// forceEvict also revokes reservations and takes profiles.
+	forceEvict
+)
+
 // makeRoom adds the task, which has the class rank, to the draft if others can yield to it.
-func (c *cellPlan) makeRoom(task *ledgerpb.Task, rank class) bool {
+func (c *cellPlan) makeRoom(task *ledgerpb.Task, rank class, limit force) bool {
 	fixed := &c.planner.scratch.budget
 	demand := c.planner.newCellDemand(c.now, task, c.cell)
 	c.holders = slices.DeleteFunc(c.holders, func(holder holder) bool {
@@ -91,34 +106,74 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, rank class) bool {
 		}
 		return holder.task.Id == task.Id
 	})
+	if isRecentlyPreempted(c.now, task) {
+		limit = forcePostpone
+	}
+	c.rank = rank
+	applicant := c.planner.getTenant(task.Tenant)
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.holders {
 		holder := &c.holders[index]
-		if holder.setPermissions(task, rank); holder.canYield {
+		holder.rank = c.planner.classifyAgainst(holder.task, c.planner.getTenant(holder.task.Tenant), applicant)
+		if holder.setPermissions(c.now, task, rank, limit); holder.canYield {
 			fixed.RemoveProfile(holder.profile)
 		}
 	}
-	var found bool
-	if c.incoming, found = fixed.Fit(&demand, nil); !found {
-		return false
+	for range maxRoomRounds {
+		var found bool
+		if c.incoming, found = fixed.Fit(&demand, c.incoming); !found {
+			return false
+		}
+		c.budget.AddProfile(c.incoming)
+		if c.resolveOvercommit() {
+			return c.droppedPeerWork <= ledger.EstimateWorkDone(task, c.now)
+		}
+		// The holders that could not yield stay as they are in the next round.
+		for index := range c.holders {
+			if holder := &c.holders[index]; holder.canYield && c.isInOvercommit(holder) {
+				holder.canYield = false
+				fixed.AddProfile(holder.original)
+			}
+		}
+		for index := range c.holders {
+			if holder := &c.holders[index]; holder.isChanged {
+				c.setProfile(holder, holder.original)
+				holder.isChanged = false
+			}
+		}
+		c.budget.RemoveProfile(c.incoming)
 	}
-	c.budget.AddProfile(c.incoming)
-	return c.resolveOvercommit()
+	return false
+}
+
+// isRecentlyPreempted reports whether the task has just lost its reservation to
+// another. It may not evict in turn, so evictions cannot form a cycle.
+func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
+	return task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && now < task.Decision.DecidedAt+minRetryDelay
 }
 
 // setPermissions decides what the holder gives up for a task of the class rank.
-// Only a critical task, or one within its tenant's share against one beyond it,
-// can cost a started task its profile.
-func (h *holder) setPermissions(task *ledgerpb.Task, rank class) {
+// A started holder loses its profile only to a critical task, to a tenant within
+// its share if its own is beyond, or to a task that has run for longer.
+func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limit force) {
+	canEvict, isPeerOrLower := limit == forceEvict, h.rank <= rank || h.rank == classStandard && rank == classBatch
 	switch {
 	case h.task.Move != nil:
 	case h.isRunning:
-		h.canLose = h.rank < rank && (rank == classCritical || h.rank == classOverShare)
-		h.canYield = h.canLose || h.rank <= rank && !h.task.Spec.ForbidSuspension
+		isOutranked := h.rank < rank && (rank == classCritical || h.rank == classOverShare)
+		hasRunLess := ledger.EstimateWorkDone(h.task, now)/h.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
+		h.canLose = canEvict && (isOutranked || isPeerOrLower && h.rank != classCritical && hasRunLess)
+		h.canYield = h.canLose || isPeerOrLower && !h.task.Spec.ForbidSuspension && h.slack > minRun
 	default:
-		h.canLose = h.rank < rank || ledger.IsStarted(task) && h.rank != classCritical
+		h.canLose = canEvict && (h.rank < rank || task.StartedAt != 0 && h.rank != classCritical)
 		h.canYield = h.canLose
 	}
+}
+
+// isBetterThan orders drafts for one task by the work that they lose, and then by when it finishes.
+func (c *cellPlan) isBetterThan(other *cellPlan) bool {
+	return cmp.Or(cmp.Compare(c.droppedWork, other.droppedWork), cmp.Compare(getEnd(c.incoming), getEnd(other.incoming)),
+		cmp.Compare(c.changedCount, other.changedCount)) < 0
 }
 
 // resolveOvercommit changes holders until the draft fits, and reports whether it does.
@@ -231,7 +286,7 @@ func compareBools(a, b bool) int {
 }
 
 // restoreHolder gives a changed holder its original profile if that fits again,
-// or else any profile if it has none, and adds what remains to the cost.
+// or else any profile if it has none, and counts what remains.
 func (c *cellPlan) restoreHolder(h *holder) {
 	c.budget.RemoveProfile(h.profile)
 	c.budget.AddProfile(h.original)
@@ -242,10 +297,13 @@ func (c *cellPlan) restoreHolder(h *holder) {
 		return
 	}
 	c.setProfile(h, changed)
-	c.cost++
+	c.changedCount++
 	if h.isRunning && len(h.profile) == 0 {
 		if c.refitHolder(h); len(h.profile) == 0 {
-			c.cost += lossCost + ledger.EstimateWorkDone(h.task, c.now)/1000
+			work := 1 + ledger.EstimateWorkDone(h.task, c.now)
+			if c.droppedWork += work; h.rank != classOverShare && c.rank != classCritical || h.rank == c.rank {
+				c.droppedPeerWork += work
+			}
 		}
 	}
 }

@@ -12,6 +12,7 @@ const (
 	// profilePadding lengthens a profile, because an agent starts a job a little
 	// after the decision. The exit report releases what is left of it.
 	profilePadding = 200
+	maxPadding     = 5_000
 	// finishMargin is the least time between the end of a first profile and the deadline.
 	finishMargin = 200
 	// RejectionMargin is the least time between the end of a deferral and the
@@ -87,8 +88,13 @@ func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
 	work := computeRemainingWork(now, task) + ledger.SumWork(task.Reservation, now, task.WorkTime)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
+	padding := int64(profilePadding)
+	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && computeUncoveredWork(task) > 0 {
+		// The last extension was too short, so its round trip exceeds the usual padding.
+		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)
+	}
 	demand := timeline.Demand{
-		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), profilePadding)),
+		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
 		Start: now, LatestStart: Never, End: spec.Deadline, MinRun: minRun, IsContinuous: spec.ForbidSuspension,
 	}
 	if spec.ForbidSuspension {

@@ -18,6 +18,8 @@ const (
 	maxMissesPerQueue = 8
 	// minSpeedup is the least milliseconds by which a new profile must finish earlier.
 	minSpeedup = 1_000
+	// heatDelayFactor times its duration is how much less urgent each heat class makes a task on a hot cell.
+	heatDelayFactor = 2
 )
 
 // visitCells visits the cells that have changed, and those whose free load has changed with time.
@@ -32,7 +34,9 @@ func (p *Planner) visitCells(now int64) {
 	visitedCount := 0
 	for ; visitedCount < len(fleet.changed) && p.effort < tickEffort; visitedCount++ {
 		if cell := fleet.changed[visitedCount]; !cell.isRemoved {
-			p.visitCell(now, cell)
+			if !p.visitCell(now, cell) {
+				break
+			}
 			// The visit's own transactions need no further visit.
 			cell.isChanged = false
 			fleet.visits.put(cell, p.findNextVisitTime(now, cell))
@@ -41,7 +45,8 @@ func (p *Planner) visitCells(now int64) {
 	fleet.changed = slices.Delete(fleet.changed, 0, visitedCount)
 }
 
-func (p *Planner) visitCell(now int64, cell *cellEntry) {
+// visitCell returns false if the visit must continue in the next Tick.
+func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	p.effort++
 	if now >= p.findStalenessTime(cell) {
 		p.fallBackToSafeLimits(now, cell)
@@ -52,15 +57,12 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) {
 	}
 	if !ledger.IsSchedulable(cell.Record) {
 		p.revokeBookings(now, cell)
-		return
+		return true
 	}
 	if cell.slowedCount > 0 {
 		p.speedUpTasks(now, cell)
 	}
-	if p.fleet.all.queues.count+cell.platform.queues.count > 0 {
-		p.fillCell(now, cell, tierWithinShare)
-		p.fillCell(now, cell, tierOverShare)
-	}
+	return p.fillCell(now, cell, tierWithinShare) && p.fillCell(now, cell, tierOverShare)
 }
 
 // findNextVisitTime returns when the cell's free load, headroom or telemetry next changes by itself.
@@ -69,7 +71,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 	if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 		next = min(next, steps[1].Start)
 	}
-	if expiry := cell.cut.getHeadroomExpiry(); expiry > now {
+	if expiry := cell.cut.headroomExpiry; expiry > now {
 		next = min(next, expiry)
 	}
 	return max(next, now+1)
@@ -141,55 +143,80 @@ func (c *queueCursor) advance(free timeline.Load) bool {
 	return found
 }
 
-// fillCell starts waiters of one tier on the cell, in order of rank, while they
-// fit. It merges the queues of the size classes that the free load allows, and
-// examines a bounded number of waiters beyond those that it starts.
-func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) {
-	getFree := func() timeline.Load { return cell.Timeline.At(now).Free().Minus(cell.cut.getHeadroom(now)) }
-	free := getFree()
-	if free.Power <= 0 {
-		return
+// computeScore returns the slack of the cursor's waiter for each unit of power;
+// the lowest score starts first. Dividing by power gives a large free load to a
+// large task, because small ones find room anywhere. Where heat is scarcer than
+// power, a task with more heat counts as less urgent.
+func (c *queueCursor) computeScore(now int64, free timeline.Load) int64 {
+	spec, slack := c.head.waiter.task.Spec, c.head.key-now
+	if free.Heat < free.Power {
+		slack += heatDelayFactor * spec.Duration * int64(getHeatClass(spec))
 	}
-	var buffer [2 * sizeClassCount]queueCursor
-	cursors := buffer[:0]
+	if slack < 0 {
+		return slack
+	}
+	return timeline.MulDiv(slack, 1<<20, spec.Power)
+}
+
+// fillCell starts waiters of one tier on the cell while they fit. It merges the
+// queues of the size classes that the free load allows, and examines a bounded
+// number of waiters beyond those that it starts or demotes. It returns false if
+// demotions have used up the effort of the Tick.
+func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
+	getFree := func() timeline.Load { return cell.Timeline.At(now).Free().Minus(cell.cut.getHeadroom(now)) }
+	if p.fleet.all.queues.counts[source]+cell.platform.queues.counts[source] == 0 {
+		return true
+	}
+	free, cursors := getFree(), p.scratch.cursors[:0]
 	for _, pool := range []*pool{cell.platform, p.fleet.all} {
-		for _, queue := range pool.queues.bySize[source][:getSizeClass(free.Power)+1] {
-			if cursor := (queueCursor{queue: queue, head: queueItem{key: -Never}}); queue != nil && cursor.advance(free) {
-				cursors = append(cursors, cursor)
+		for size := 0; free.Power > 0 && size <= getSizeClass(free.Power); size++ {
+			for _, queue := range pool.queues.byClass[source][size] {
+				if cursor := (queueCursor{queue: queue, head: queueItem{key: -Never}}); queue != nil && cursor.advance(free) {
+					cursors = append(cursors, cursor)
+				}
 			}
 		}
 	}
+	p.scratch.cursors = cursors
 	for len(cursors) > 0 {
-		first := 0
+		first, firstScore := 0, int64(Never)
 		for index := range cursors {
-			if cursors[index].head.precedes(cursors[first].head) {
-				first = index
+			if score := cursors[index].computeScore(now, free); score < firstScore {
+				first, firstScore = index, score
 			}
 		}
 		cursor := &cursors[first]
-		if p.startWaiter(now, cursor.head.waiter, cell, source) {
+		switch w := cursor.head.waiter; {
+		case w.tier != source || !getMinLoad(w.task.Spec).FitsIn(free):
+		case p.demoteWaiter(w):
+			if p.effort >= tickEffort {
+				return false
+			}
+		case p.startWaiter(now, w.task, cell):
 			free = getFree()
-		} else {
+		default:
 			cursor.missCount++
 		}
 		if cursor.missCount == maxMissesPerQueue || !cursor.advance(free) {
 			cursors = slices.Delete(cursors, first, first+1)
 		}
 	}
+	return true
 }
 
-// startWaiter starts a waiter of the tier source on the cell if it can run
-// there now. It reports whether the waiter has left its queue.
-func (p *Planner) startWaiter(now int64, w *waiter, cell *cellEntry, source tier) bool {
-	old := w.task
-	if p.backlog.waiters[old.Id] != w || w.tier != source {
-		return true
+// demoteWaiter moves the waiter to a worse tier if its tenant's usage has grown, and reports whether it has.
+func (p *Planner) demoteWaiter(w *waiter) bool {
+	target := p.findTier(w.task, w.owner)
+	if target <= w.tier {
+		return false
 	}
-	if actual := p.findTier(old, w.owner); actual > source {
-		p.effort++
-		p.setTier(w, actual)
-		return p.effort < tickEffort
-	}
+	p.effort++
+	p.setTier(w, target)
+	return true
+}
+
+// startWaiter starts a pending task on the cell if it can run there now, and reports whether it has.
+func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
 	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 {
 		return false
 	}

@@ -26,13 +26,17 @@ type fleet struct {
 	visits            cellHeap
 	// power sums the customers' present power limits on the schedulable cells.
 	power int64
+	// liveBySize counts the live tasks by the size class of their power.
+	liveBySize [sizeClassCount]int
+	// sampleCount numbers the calls of sampleCells.
+	sampleCount uint64
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
 type pool struct {
 	members []*cellEntry
-	// byFreeLoad holds the schedulable members, the emptiest first.
-	byFreeLoad    cellHeap
+	// byFreeLoad holds the schedulable members.
+	byFreeLoad    loadIndex
 	rating        rating
 	isRatingStale bool
 	queues        waitQueues
@@ -48,7 +52,8 @@ type rating struct {
 type cellEntry struct {
 	*ledger.Cell
 	platform              *pool
-	heapIndexes           [heapKindCount]int32
+	positions             [levelCount]position
+	heapIndex             int32
 	isUnranked, isChanged bool
 	isRemoved             bool
 	// slowedCount counts the started tasks with less than full power or too short a profile.
@@ -61,22 +66,23 @@ type cellEntry struct {
 	connectedAt  int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64
-	cut     cutHistory
+	// sampledAt is the last call of sampleCells that visited the cell.
+	sampledAt uint64
+	cut       cutHistory
 }
 
 func newFleet() fleet {
 	return fleet{
 		cells:     map[string]*cellEntry{},
-		all:       &pool{byFreeLoad: cellHeap{kind: fleetHeap}},
+		all:       &pool{byFreeLoad: loadIndex{level: fleetLevel}},
 		platforms: map[string]*pool{},
-		visits:    cellHeap{kind: visitHeap},
 	}
 }
 
 func (f *fleet) getOrAddPlatform(name string) *pool {
 	platform := f.platforms[name]
 	if platform == nil {
-		platform = &pool{byFreeLoad: cellHeap{kind: platformHeap}}
+		platform = &pool{byFreeLoad: loadIndex{level: platformLevel}}
 		f.platforms[name] = platform
 	}
 	return platform
@@ -87,7 +93,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	record := cell.Record
 	entry := f.cells[record.Name]
 	if entry == nil {
-		entry = &cellEntry{Cell: cell, platform: f.getOrAddPlatform(record.Platform), heapIndexes: [heapKindCount]int32{-1, -1, -1}}
+		entry = &cellEntry{Cell: cell, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
 		f.cells[record.Name] = entry
 		f.all.members = append(f.all.members, entry)
 		entry.platform.members = append(entry.platform.members, entry)
@@ -122,7 +128,10 @@ func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
 }
 
 func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
-	if task.GetCell() == "" {
+	if task == nil {
+		return
+	}
+	if f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign); task.Cell == "" {
 		return
 	}
 	cell := f.cells[task.Cell]
@@ -151,7 +160,7 @@ func (f *fleet) markChanged(cell *cellEntry) {
 	}
 }
 
-// rankCells brings the pools' heaps up to date with the changes observed so far.
+// rankCells brings the pools' indexes up to date with the changes observed so far.
 func (f *fleet) rankCells(now int64) {
 	for _, cell := range f.unranked {
 		cell.isUnranked = false
@@ -173,7 +182,7 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	cell.countedPower = cell.Timeline.At(now).Limit.Power
 	f.power += cell.countedPower
 	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
-	key := -min(free.Power, free.Heat)
+	key := min(free.Power, free.Heat)
 	f.all.byFreeLoad.put(cell, key)
 	cell.platform.byFreeLoad.put(cell, key)
 }
@@ -186,6 +195,19 @@ func (f *fleet) getNextVisitTime() int64 {
 		return f.visits.items[0].key
 	}
 	return Never
+}
+
+// getLargeSizeClass returns the lowest size class whose tasks need more than a quarter of a cell.
+func (f *fleet) getLargeSizeClass() int {
+	return min(getSizeClass(f.all.getRating().load.Power/4)+1, sizeClassCount)
+}
+
+func (f *fleet) isLarge(spec *ledgerpb.Spec) bool {
+	return getSizeClass(spec.Power) >= f.getLargeSizeClass()
+}
+
+func (f *fleet) hasLargeTasks() bool {
+	return slices.ContainsFunc(f.liveBySize[f.getLargeSizeClass():], func(count int) bool { return count > 0 })
 }
 
 // listPools appends the pools that spec allows to pools.

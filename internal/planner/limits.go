@@ -19,14 +19,23 @@ const (
 	stalenessGrace = 5_000
 	// maxObservationAge is how long before its commit a publication is assumed to have been measured.
 	maxObservationAge = 1_000
+	// Unforecast cuts at most maxRampInterval apart are a ramp, which is expected to
+	// continue for rampLookahead. Closer ones than minRampInterval count as that far apart.
+	minRampInterval = 500
+	maxRampInterval = 3_000
+	rampLookahead   = 3_000
 )
 
 // fallbackPercent of the rated limits, which is what an eclipse leaves, binds a cell with stale telemetry.
 const fallbackPercent = 65
 
-// cutHistory remembers when a cell's limits last fell below their forecast.
+// cutHistory remembers when a cell's limits last fell below their forecast, and how fast they are falling.
 type cutHistory struct {
 	lastCutAt int64
+	lastFall  timeline.Load
+	// headroom is the further fall that is expected until headroomExpiry.
+	headroom       timeline.Load
+	headroomExpiry int64
 }
 
 // observe notes whether the publication that replaced old, which may be nil, by cell was a cut.
@@ -34,15 +43,28 @@ func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
 	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
 		return
 	}
-	if !findLimit(old.Limits, now).FitsIn(findLimit(cell.Limits, now)) {
-		h.lastCutAt = now
+	fall := findLimit(old.Limits, now).Minus(findLimit(cell.Limits, now))
+	if fall = (timeline.Load{Power: max(0, fall.Power), Heat: max(0, fall.Heat)}); fall == (timeline.Load{}) {
+		return
 	}
+	if interval := max(minRampInterval, now-h.lastCutAt); interval <= maxRampInterval {
+		// The lesser of two falls is the trend, so one deep step adds no headroom.
+		previous := h.lastFall
+		h.headroom = timeline.Load{
+			Power: min(fall.Power, previous.Power) * rampLookahead / interval, Heat: min(fall.Heat, previous.Heat) * rampLookahead / interval,
+		}
+		h.headroomExpiry = now + interval*3/2
+	}
+	h.lastCutAt, h.lastFall = now, fall
 }
 
 // getHeadroom returns the load that new profiles leave free because the limits are still falling.
-func (h *cutHistory) getHeadroom(now int64) timeline.Load { return timeline.Load{} }
-
-func (h *cutHistory) getHeadroomExpiry() int64 { return 0 }
+func (h *cutHistory) getHeadroom(now int64) timeline.Load {
+	if now >= h.headroomExpiry {
+		return timeline.Load{}
+	}
+	return h.headroom
+}
 
 // findLimitIndex returns the index of the step that holds at time. limits is not empty.
 func findLimitIndex(limits []*ledgerpb.LimitStep, time int64) int {

@@ -9,14 +9,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// A search tries the emptiest cells of a pool and then a pseudorandom sample,
-// so its cost does not depend on the size of the fleet. A pool of at most
-// probeCount cells is searched exhaustively.
-const (
-	emptiestProbeCount = 5
-	probeCount         = 32
-)
-
 // maxCriticalCellPercent of a cell's power goes to critical tasks while other
 // cells have room, which is less than a 35% cut leaves to customers.
 const maxCriticalCellPercent = 55
@@ -39,9 +31,9 @@ type search struct {
 	// best has the profile in planner.scratch.best. It is nil if no cell fits.
 	best     *cellEntry
 	bestCost int64
-	// emptiest is the first cell that could host the task, and obstacle why the first other one could not.
-	emptiest *cellEntry
-	obstacle cause
+	// firstHost is the first cell that could host the task, and obstacle why the first other one could not.
+	firstHost *cellEntry
+	obstacle  cause
 }
 
 func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
@@ -61,29 +53,8 @@ func (s *search) run(preferredCells []string) {
 	if s.best != nil && s.getProfile()[0].Start == s.demand.Start {
 		return
 	}
-	s.planner.sampleCells(s.now, s.task, probeCount, s.probe)
-}
-
-// sampleCells calls visit for about count schedulable cells that the task may
-// use, the emptiest first, until visit returns true.
-func (p *Planner) sampleCells(now int64, task *ledgerpb.Task, count int, visit func(*cellEntry) bool) {
-	var buffer [4]*pool
-	pools := p.fleet.listPools(task.Spec, buffer[:0])
-	seed := hashID(task.Id + hashID(uint64(now)))
-	count = max(1, count/max(1, len(pools)))
-	for position := range count {
-		for poolIndex := range pools {
-			items := pools[(poolIndex+int(task.Id%1024))%len(pools)].byFreeLoad.items
-			index := position
-			if rest := len(items) - emptiestProbeCount; len(items) > count && position >= emptiestProbeCount {
-				// Equal strides from a random offset visit distinct cells at all depths of the heap.
-				index = emptiestProbeCount + (int(seed)+position*(rest/(count-emptiestProbeCount)))%rest
-			}
-			if index < len(items) && visit(items[index].cell) {
-				return
-			}
-		}
-	}
+	isForNow := s.demand.LatestStart == s.now
+	fleet.sampleCells(s.now, s.task, probeCount, isForNow, s.probe)
 }
 
 // probe tries the cell, and reports whether no other can be better.
@@ -98,8 +69,8 @@ func (s *search) probe(cell *cellEntry) bool {
 		}
 		return false
 	}
-	if s.emptiest == nil {
-		s.emptiest = cell
+	if s.firstHost == nil {
+		s.firstHost = cell
 	}
 	demand := p.adaptDemand(s.now, s.task, s.demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)

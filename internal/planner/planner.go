@@ -49,6 +49,7 @@ type Planner struct {
 type scratch struct {
 	budget        timeline.Timeline
 	profile, best []timeline.Grant
+	cursors       []queueCursor
 }
 
 // New returns a planner for state, and indexes the records that state already has.

@@ -43,7 +43,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	}
 	var displaced []*ledgerpb.Task
 	if computeUncoveredWork(task) > 0 && task.Move == nil {
-		displaced, _ = p.continueTask(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+		displaced, _ = p.continueTask(now, task, forcePostpone)
 	}
 	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{})
 }

@@ -6,15 +6,34 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// displacementProbeCount bounds the cells on which one attempt tries to make room.
-const displacementProbeCount = 8
+// A task that cannot start books a future reservation at once while the backlog
+// is short. In a long backlog that would let early requests with distant
+// deadlines take the near future from urgent ones. A task then stays on the
+// waitlist until its booking lead, a share of its duration, before its expiry.
+// A longer lead is a better claim. See journal/booking.md.
+const (
+	bookingLeadPercent = 25
+	// largeLeadFactor lengthens the lead of a large task, for which a cell must drain.
+	largeLeadFactor = 3
+	// lowLeadPercent shortens the lead of batch tasks and of tenants beyond their share.
+	lowLeadPercent = 60
+	// minShortBacklog waiters are a short backlog in any fleet, and so is one for each cell.
+	minShortBacklog = 16
+)
+
+const (
+	// roomProbeCount bounds the cells on which one attempt tries to make room.
+	roomProbeCount = 8
+	// A task displaces others only to gain more than its duration over minGainDivisor.
+	minGainDivisor = 20
+)
 
 // outlook is the result of an attempt to reserve a profile for a task.
 type outlook struct {
 	isReserved bool
 	// displaced holds the next revisions of the tasks that made room.
 	displaced []*ledgerpb.Task
-	// Without a reservation, obstacle is why, and [start, end) is the best window found, or zero.
+	// Without a reservation, obstacle is why, and [start, end) is the estimated window, or zero.
 	obstacle   cause
 	start, end int64
 }
@@ -27,29 +46,86 @@ func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (cause, bool) 
 	return p.checkQuota(task, owner)
 }
 
+// computeBookingTime returns when a task of the class rank books, in a long backlog.
+func (p *Planner) computeBookingTime(task *ledgerpb.Task, rank class) int64 {
+	if rank == classCritical || task.StartedAt != 0 {
+		return 0
+	}
+	lead := task.Spec.Duration * bookingLeadPercent / 100
+	if p.fleet.isLarge(task.Spec) {
+		lead *= largeLeadFactor
+	}
+	if rank < classStandard {
+		lead = lead * lowLeadPercent / 100
+	}
+	return computeExpiry(task) - lead
+}
+
 // reserveTask gives task, a new record that is pending and has no reservation,
-// a reservation and a decision if it can. It changes no state.
+// a reservation and a decision if it can and should. It changes no state.
 func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) outlook {
 	if why, isBlocked := p.checkPolicy(task, owner); isBlocked {
 		return outlook{obstacle: why}
 	}
 	search := p.newSearch(now, task)
-	search.run(p.listPreferredCells(task))
-	profile := search.getProfile()
-	startsOnTime := search.best != nil && profile[0].Start == search.demand.Start
-	if !startsOnTime {
-		if rank := p.classify(task, owner); rank == classCritical {
-			if displaced, found := p.reserveByDisplacement(now, task, rank); found {
-				return outlook{isReserved: true, displaced: displaced}
-			}
-		}
+	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)
+	search.demand.LatestStart = search.demand.Start
+	if search.run(preferredCells); search.best != nil {
+		return search.reserveBest()
+	}
+	rank := p.classify(task, owner)
+	bookingTime := p.computeBookingTime(task, rank)
+	hasPrecedence := rank == classCritical || rank != classOverShare && p.isOtherTenantOverShare(owner)
+	isBacklogShort := len(p.backlog.waiters) < max(minShortBacklog, len(p.fleet.all.members))
+	if now < bookingTime && !hasPrecedence && (!isBacklogShort || rank < classStandard) {
+		estimate := search.describeOutlook()
+		estimate.start, estimate.end = bookingTime, bookingTime+computeRemainingWork(now, task)/task.Spec.Power
+		return estimate
+	}
+	search.demand.LatestStart = latestStart
+	search.run(preferredCells)
+	if plan := p.considerDisplacement(&search, rank, hasPrecedence, now >= bookingTime); plan != nil {
+		return outlook{isReserved: true, displaced: plan.admit(task)}
 	}
 	if search.best == nil {
 		return search.describeOutlook()
 	}
-	why := p.findObstacle(now, task, search.best, isAsRequested(now, task, profile))
-	p.assignProfile(now, task, search.best, profile)
-	decideWithCause(now, task, why)
+	return search.reserveBest()
+}
+
+// considerDisplacement returns a draft that serves the task better than the
+// search's result, if the task is entitled to one. A task with precedence
+// postpones others to start sooner. A large or interrupted one does so only if
+// it is urgent and nothing else fits.
+func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
+	task := s.task
+	if s.best != nil {
+		minGain := task.Spec.Duration / minGainDivisor
+		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
+			return nil
+		}
+		if plan := p.findRoom(s.now, task, rank, forcePostpone); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
+			return plan
+		}
+		return nil
+	}
+	isInterrupted := task.StartedAt != 0
+	if !hasPrecedence && (!isUrgent || !isInterrupted && !p.fleet.isLarge(task.Spec)) {
+		return nil
+	}
+	plan := p.findRoom(s.now, task, rank, forcePostpone)
+	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {
+		plan = p.findRoom(s.now, task, rank, forceEvict)
+	}
+	return plan
+}
+
+// reserveBest gives the search's task the best placement, and a decision.
+func (s *search) reserveBest() outlook {
+	p, profile := s.planner, s.getProfile()
+	why := p.findObstacle(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))
+	p.assignProfile(s.now, s.task, s.best, profile)
+	decideWithCause(s.now, s.task, why)
 	return outlook{isReserved: true}
 }
 
@@ -59,36 +135,41 @@ func (s *search) describeOutlook() outlook {
 	case s.best != nil:
 		profile := s.getProfile()
 		return outlook{obstacle: s.planner.findObstacle(s.now, s.task, s.best, false), start: profile[0].Start, end: getEnd(profile)}
-	case s.emptiest != nil:
-		return outlook{obstacle: s.planner.findObstacle(s.now, s.task, s.emptiest, false)}
+	case s.firstHost != nil:
+		return outlook{obstacle: s.planner.findObstacle(s.now, s.task, s.firstHost, false)}
 	case s.obstacle.reason != umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED:
 		return outlook{obstacle: s.obstacle}
 	}
 	return outlook{obstacle: cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}}
 }
 
-// reserveByDisplacement gives task, a new record, a profile and a decision on
-// the cell where making room costs least. It returns the tasks that make room.
-func (p *Planner) reserveByDisplacement(now int64, task *ledgerpb.Task, rank class) ([]*ledgerpb.Task, bool) {
+// findRoom returns a draft that makes room for the task on another cell than
+// its own, or nil. It takes the first draft that costs no task its profile, and
+// otherwise the cheapest.
+func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit force) *cellPlan {
 	var best *cellPlan
-	p.sampleCells(now, task, displacementProbeCount, func(cell *cellEntry) bool {
+	attemptCount, minLoad, start := 0, getMinLoad(task.Spec), max(now, task.Spec.EarliestStart)
+	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
+		if cell.Record.Name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
+			return false
+		}
 		if _, isBlocked := p.checkHost(task, cell); isBlocked {
 			return false
 		}
-		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, rank) && (best == nil || plan.cost < best.cost) {
+		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, rank, limit) && (best == nil || plan.isBetterThan(best)) {
 			best = plan
 		}
-		return best != nil && best.cost < lossCost
+		attemptCount++
+		return attemptCount == roomProbeCount ||
+			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
-	if best == nil {
-		return nil, false
-	}
-	return best.admit(task), true
+	return best
 }
 
 // continueTask gives task, a new record of a started task that its reservation
-// no longer covers, a covering profile on its own cell if it can.
-func (p *Planner) continueTask(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode) ([]*ledgerpb.Task, bool) {
+// no longer covers, a covering profile on its own cell if it can. It returns
+// the next revisions of the tasks that make room.
+func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*ledgerpb.Task, bool) {
 	cell, owner := p.fleet.cells[task.Cell], p.getTenant(task.Tenant)
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
 		return nil, false
@@ -98,23 +179,31 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, reason umbrav1.Re
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	if !found {
 		plan := p.newCellPlan(now, cell)
-		if !plan.makeRoom(task, p.classify(task, owner)) {
+		if !plan.makeRoom(task, p.classify(task, owner), limit) {
 			return nil, false
 		}
 		profile, displaced = plan.incoming, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
 	}
 	replaceProfile(now, task, profile)
-	p.decide(now, task, reason)
+	p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
 	return displaced, true
 }
 
-// moveTask starts to move a started task to the cell where it finishes first, and reports whether it has.
+// moveTask starts to move a started task to a cell where it can finish, making
+// room there if necessary. It reports whether the move has begun.
 func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
-	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked ||
-		!p.custodian.isConnected(task.Cell) || now < p.custodian.moveRetryTimes[task.Id] {
+	owner := p.getTenant(task.Tenant)
+	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
 		return false
 	}
 	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
+	for limit := forcePostpone; !found && limit <= forceEvict; limit++ {
+		if plan := p.findRoom(now, task, p.classify(task, owner), limit); plan != nil {
+			target = placement{plan.cell.Cell, toSegments(plan.incoming)}
+			displaced := plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+			found = len(displaced) == 0 || p.commit(p.newTransaction(now, displaced...)) == nil
+		}
+	}
 	return found && p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
 }

@@ -56,6 +56,8 @@ type tenantIndex struct {
 	criticalPower int64
 	// underShare lists the tenants with demoted waiters whose usage has fallen.
 	underShare []*tenant
+	// largest is the tenant that had the most power when it last gained some. It may be nil.
+	largest *tenant
 }
 
 func newTenantIndex() tenantIndex { return tenantIndex{byName: map[string]*tenant{}} }
@@ -99,6 +101,9 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		index.totalWeight -= owner.weight
 	} else if owner.power < power || owner.reservedWork < work {
 		index.markUnderShare(owner)
+	}
+	if index.largest == nil || owner.power > index.largest.power {
+		index.largest = owner
 	}
 	return owner
 }
@@ -153,13 +158,23 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	}
 }
 
-// computeShare returns the tenant's share of the fleet's power.
-func (p *Planner) computeShare(owner *tenant, minPercent int64) int64 {
+// computeShare returns the share of the fleet's power that owner has when it
+// competes with applicant, which may be about to get its first task.
+func (p *Planner) computeShare(owner, applicant *tenant, minPercent int64) int64 {
 	totalWeight := p.tenants.totalWeight
-	if owner.liveTasks == 0 {
-		totalWeight += owner.weight
+	if applicant.liveTasks == 0 {
+		totalWeight += applicant.weight
 	}
 	return max(timeline.MulDiv(p.fleet.power, owner.weight, totalWeight), p.fleet.power/100*min(50, minPercent*owner.weight))
+}
+
+// isOtherTenantOverShare reports whether a tenant other than owner holds more than its share.
+func (p *Planner) isOtherTenantOverShare(owner *tenant) bool {
+	largest := p.tenants.largest
+	if largest == nil || largest == owner || largest.power == 0 {
+		return false
+	}
+	return largest.power > p.computeShare(largest, owner, minSharePercent)
 }
 
 // getOwnPower returns what the task contributes to its tenant's power.
@@ -173,16 +188,21 @@ func getOwnPower(task *ledgerpb.Task) int64 {
 // classify returns the class of the task. Only the tenant's other tasks count
 // against its share, so one task of any size always has its own priority.
 func (p *Planner) classify(task *ledgerpb.Task, owner *tenant) class {
+	return p.classifyAgainst(task, owner, owner)
+}
+
+// classifyAgainst is classify when the tenant applicant asks for room.
+func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant) class {
 	ownPower := getOwnPower(task)
 	isWithin := func(power, limit int64) bool { return power == ownPower || power-ownPower < limit }
 	priority := task.Spec.Priority
 	if priority == umbrav1.Priority_PRIORITY_CRITICAL &&
 		isWithin(p.tenants.criticalPower, p.fleet.power/100*maxCriticalPercent) &&
-		isWithin(owner.criticalPower, cmp.Or(p.getQuota(owner.name).criticalPower, p.computeShare(owner, minCriticalSharePercent))) {
+		isWithin(owner.criticalPower, cmp.Or(p.getQuota(owner.name).criticalPower, p.computeShare(owner, applicant, minCriticalSharePercent))) {
 		return classCritical
 	}
 	switch {
-	case p.tenants.totalWeight > owner.weight && !isWithin(owner.power, p.computeShare(owner, minSharePercent)):
+	case (p.tenants.totalWeight > owner.weight || applicant != owner) && !isWithin(owner.power, p.computeShare(owner, applicant, minSharePercent)):
 		return classOverShare
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
 		return classBatch
@@ -195,8 +215,12 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 	if len(task.Reservation) > 0 {
 		return cause{}, false
 	}
+	return p.getQuota(owner.name).check(task, owner)
+}
+
+// check returns the limit that the task would exceed on top of the usage of owner, if any.
+func (limits quota) check(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
-	limits := p.getQuota(owner.name)
 	if available := limits.runningPower - owner.power; limits.runningPower > 0 && task.Spec.Power > available {
 		return cause{reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)}, true
 	}

@@ -1,0 +1,166 @@
+package planner
+
+import (
+	"math/bits"
+
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// sizeClassCount covers powers from 1 W to 32 kW, in powers of two.
+	sizeClassCount = 16
+	heatClassCount = 3
+)
+
+// batchDelayPercent of its duration is how much later than a standard task a batch task ranks.
+const batchDelayPercent = 10
+
+// tier selects the queues that a waiter is in.
+type tier int8
+
+const (
+	tierWithinShare tier = iota
+	// tierOverShare gets only the load that no waiter of the first tier can use.
+	tierOverShare
+	// tierOverQuota is in no queue until its tenant's usage falls.
+	tierOverQuota
+	// tierUnqueued cannot use free load now.
+	tierUnqueued
+)
+
+// waitQueues holds a pool's waiters by tier, size class and heat class, so that
+// a search for a waiter that fits a given free load skips the larger ones unseen.
+type waitQueues struct {
+	byClass [tierOverQuota][sizeClassCount][heatClassCount]*btree.BTreeG[queueItem]
+	counts  [tierOverQuota]int
+}
+
+// queueItem orders waiters by key, and then by age.
+type queueItem struct {
+	key    int64
+	id     uint64
+	waiter *waiter
+}
+
+func (a queueItem) precedes(b queueItem) bool { return a.key < b.key || a.key == b.key && a.id < b.id }
+
+func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.task.Id, w} }
+
+func newQueue() *btree.BTreeG[queueItem] {
+	return btree.NewBTreeGOptions(queueItem.precedes, btree.Options{NoLocks: true})
+}
+
+func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
+
+// getHeatClass returns 0, 1 or 2 for a job with little, usual or much heat for its power.
+func getHeatClass(spec *ledgerpb.Spec) int {
+	switch {
+	case 100*spec.Heat < 80*spec.Power:
+		return 0
+	case 100*spec.Heat < 95*spec.Power:
+		return 1
+	}
+	return 2
+}
+
+// computeRank returns the task's key in the queues: least slack first, within its priority.
+func computeRank(task *ledgerpb.Task) int64 {
+	switch task.Spec.Priority {
+	case umbrav1.Priority_PRIORITY_CRITICAL:
+		return task.SubmittedAt
+	case umbrav1.Priority_PRIORITY_BATCH:
+		return computeLatestStart(task) + task.Spec.Duration*batchDelayPercent/100
+	}
+	return computeLatestStart(task)
+}
+
+func (q *waitQueues) add(level tier, item queueItem) {
+	spec := item.waiter.task.Spec
+	queue := &q.byClass[level][getSizeClass(spec.MinPower)][getHeatClass(spec)]
+	if *queue == nil {
+		*queue = newQueue()
+	}
+	(*queue).Set(item)
+	q.counts[level]++
+}
+
+// remove deletes the item if it is present. It is absent from a platform that appeared after the waiter.
+func (q *waitQueues) remove(level tier, item queueItem) {
+	spec := item.waiter.task.Spec
+	if queue := q.byClass[level][getSizeClass(spec.MinPower)][getHeatClass(spec)]; queue != nil {
+		if _, found := queue.Delete(item); found {
+			q.counts[level]--
+		}
+	}
+}
+
+func (t tier) isDemoted() bool { return t == tierOverShare || t == tierOverQuota }
+
+// setTier moves the waiter to the queues of another tier.
+func (p *Planner) setTier(w *waiter, target tier) {
+	if w.tier == target {
+		return
+	}
+	item, owner := w.newItem(w.rank), w.owner
+	var buffer [4]*pool
+	for _, pool := range p.fleet.listPools(w.task.Spec, buffer[:0]) {
+		if w.tier < tierOverQuota {
+			pool.queues.remove(w.tier, item)
+		}
+		if target < tierOverQuota {
+			pool.queues.add(target, item)
+		}
+	}
+	if target.isDemoted() {
+		if owner.demoted == nil {
+			owner.demoted = newQueue()
+		}
+		owner.demoted.Set(item)
+	} else if w.tier.isDemoted() {
+		if owner.demoted.Delete(item); owner.demoted.Len() == 0 {
+			owner.demoted = nil
+		}
+	}
+	w.tier = target
+}
+
+// findTier returns the tier that the task belongs in, given its tenant's present usage.
+func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
+	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
+		return tierOverQuota
+	}
+	if p.classify(task, owner) == classOverShare {
+		return tierOverShare
+	}
+	return tierWithinShare
+}
+
+// promoteWaiters returns demoted waiters to the first tier, as far as their tenant's fallen usage allows.
+func (p *Planner) promoteWaiters() {
+	for len(p.tenants.underShare) > 0 {
+		owner := p.tenants.underShare[0]
+		// usage assumes that each promoted waiter gets a reservation.
+		usage := *owner
+		for owner.demoted != nil {
+			if p.effort++; p.effort > tickEffort {
+				return
+			}
+			item, _ := owner.demoted.Min()
+			w := item.waiter
+			if p.findTier(w.task, &usage) >= w.tier {
+				break
+			}
+			if w.tier == tierOverQuota {
+				p.setRetry(w, 0)
+			}
+			p.setTier(w, tierWithinShare)
+			usage.power += w.task.Spec.Power
+			usage.reservedWork += computeQuotaWork(w.task)
+		}
+		owner.isUnderShare = false
+		p.tenants.underShare = p.tenants.underShare[1:]
+	}
+}

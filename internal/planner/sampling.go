@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+const (
+	// probeCount bounds the cells that one search tries. A pool of at most that many is searched exhaustively.
+	probeCount = 32
+	// maxPackedTasks keeps best fit from piling small tasks onto one cell.
+	maxPackedTasks = 128
+)
+
+// sampler chooses the cells that a search tries, so that the cost of a search
+// does not depend on the size of the fleet. In order, it yields:
+//
+//  1. The fullest cells with enough free load (best fit), which keeps others
+//     empty. It does so only while large tasks are live, because spreading
+//     otherwise leaves every cell the most room for a cut.
+//  2. The emptiest cells.
+//  3. Pseudorandom cells, where load may be free later.
+type sampler struct {
+	fleet *fleet
+	seed  int
+	// remaining is how many more cells of the present pool may be yielded.
+	remaining int
+}
+
+// sampleCells calls visit for up to count distinct schedulable cells that the
+// task may use, until visit returns true. With isForNow, it skips most cells
+// that have no room at present.
+func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow bool, visit func(*cellEntry) bool) {
+	f.rankCells(now)
+	f.sampleCount++
+	var buffer [4]*pool
+	spec, pools := task.Spec, f.listPools(task.Spec, buffer[:0])
+	s := sampler{fleet: f, seed: int(hashID(task.Id + hashID(uint64(now))))}
+	count = max(2, count/max(1, len(pools)))
+	lowestBucket := 0
+	if isForNow {
+		lowestBucket = getLoadBucket(getMinLoad(spec))
+	}
+	for index := range pools {
+		pool := pools[(s.seed+index)%len(pools)]
+		s.remaining = count
+		if f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
+			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit) {
+			return
+		}
+		if len(pool.members) <= count {
+			s.remaining = count
+		} else if isForNow {
+			continue
+		}
+		if s.visitSome(pool.members, s.remaining, visit) {
+			return
+		}
+	}
+}
+
+func getLoadBucket(load timeline.Load) int { return getBucket(min(load.Power, load.Heat)) }
+
+// visitFullest visits about count cells, two from each bucket from lowestBucket upward.
+func (s *sampler) visitFullest(index *loadIndex, lowestBucket, count int, visit func(*cellEntry) bool) bool {
+	visitUnlessCrowded := func(cell *cellEntry) bool { return cell.TaskCount() < maxPackedTasks && visit(cell) }
+	end := s.remaining - count
+	for bucket := index.findNext(lowestBucket); bucket < bucketCount && s.remaining > end; bucket = index.findNext(bucket + 1) {
+		if s.visitSome(index.buckets[bucket], 2, visitUnlessCrowded) {
+			return true
+		}
+	}
+	return false
+}
+
+// visitEmptiest visits up to count cells from the highest buckets down to lowestBucket, and at least one.
+func (s *sampler) visitEmptiest(index *loadIndex, lowestBucket, count int, visit func(*cellEntry) bool) bool {
+	end, highest := s.remaining-count, index.findPrevious(bucketCount-1)
+	if highest < lowestBucket {
+		end, lowestBucket = s.remaining-1, max(0, highest)
+	}
+	for bucket := highest; bucket >= lowestBucket && s.remaining > end; bucket = index.findPrevious(bucket - 1) {
+		if s.visitSome(index.buckets[bucket], s.remaining-end, visit) {
+			return true
+		}
+	}
+	return false
+}
+
+// visitSome visits up to count of cells, at equal strides from a pseudorandom offset.
+func (s *sampler) visitSome(cells []*cellEntry, count int, visit func(*cellEntry) bool) bool {
+	count = min(count, s.remaining, len(cells))
+	for position := range count {
+		cell := cells[(s.seed+position*(len(cells)/count))%len(cells)]
+		if cell.sampledAt != s.fleet.sampleCount && cell.positions[fleetLevel].isPresent {
+			cell.sampledAt = s.fleet.sampleCount
+			if s.remaining--; visit(cell) {
+				return true
+			}
+		}
+	}
+	return false
+}
