@@ -12,6 +12,7 @@ type edit struct{ path, old, new string }
 // listMutations returns the mutations. A mechanism that is enforced twice, by the
 // planner and again by the ledger, is removed from both.
 func listMutations() []mutation {
+	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return []mutation{
 		{"epoch-check", []edit{
 			{"planner/checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
@@ -24,10 +25,12 @@ func listMutations() []mutation {
 			{"planner/checkpoints.go", "c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
 		{"fsync", []edit{
-			{"consensus/wal/wal.go", "return file.SyncData()", "return nil"},
+			{"consensus/wal/wal.go", "err := writeAndSync(l.file, frame, l.length);", "_, err := l.file.WriteAt(frame, l.length);"},
 		}},
-		{"budget-recheck", []edit{
-			{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"},
+		{"budget-recheck", []edit{removeBudgetRecheck}},
+		{"budget-recheck-and-shedding", []edit{
+			removeBudgetRecheck,
+			{"planner/limits.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
 		{"deadline-wake-up", []edit{
 			{"planner/backlog.go", "alarm: computeExpiry(task),", "alarm: Never,"},

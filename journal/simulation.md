@@ -1,0 +1,60 @@
+# Deterministic simulation
+
+## Problem
+
+Faults on real processes run at a few a minute and never repeat. The promises depend on orders of events that
+take thousands of tries to meet, and a failure that cannot be replayed is rarely understood.
+
+## Design
+
+- **Single-threaded cores, not a simulated Go runtime.** `testing/synctest` would run the real goroutines in
+  virtual time, but does not fix their order, so a seed would not replay. The consensus node, the shard core and
+  the agent core were written as state machines from the start. The price is that the Pebble store, the chunk
+  store, the drivers and the router are models here.
+- **A file system of its own.** Pebble's crashable one draws random numbers while it ranges over a map. Ours
+  also tears writes at 32 bytes, since the simulated frames are smaller than a real sector, and can stop in the
+  middle of a sequence of file operations.
+- **A checker that shares nothing with the ledger.** It recomputes budgets naively and compares records with what
+  is really on the cells' disks. Jobs emit random outputs that each name their predecessor, so any second
+  committer or lost checkpoint breaks the chain.
+- **A random subset of faults for each seed, in bursts**, with separate rates for servers and cells. Jobs reach a
+  move only while the ledger is mostly available.
+- **Two workloads.** The log workload spends its whole run on consensus, and has the membership changes.
+
+A seed of the log workload first cost 107 ms of core time (2,000 seeds in 35.8 s on 6 cores). A run keeps so little
+memory alive that the collector ran almost continuously. With `SetGCPercent(2000)` it cost 34 ms (20,000 seeds in
+114 s). A fleet seed costs about 70 ms.
+
+## What it found
+
+| Seeds affected | Bug |
+| --- | --- |
+| 241 of 2,000 | An object that was given its replicas while the shard had fewer than three healthy cells was never planned again when more appeared. The required copies rose, and every checkpoint and exit of that job was refused for good. |
+| 23 of 2,000 | A cut that fenced a non-suspendable job and rejected it in one step raised the epoch of a finished task. The ledger refused the whole transaction, and with it the lower limit. |
+| 309 of 2,000 | A job whose cell was lost after its deadline was committed as deferred, and rejected only by a later transaction. |
+| 16 of 1,000 | The fix for that: a move that only saves state, for a task with no time left, dropped the state tree of the checkpoint that it was acknowledging. The ledger refused the handoff. |
+| 2 of 50,000 | A job that finished its work in the instant in which its move was admitted crashed the agent with a nil pointer. |
+
+The third was first seen by a periodic check, in 6 of 2,000 seeds. Checking each transaction instead raised that to 309.
+
+It found nothing in consensus: 122,000 seeds of the log workload passed at the first attempt. That was suspicious
+enough to test the simulation. Removing the restart rule, the catch-up, the limit on a heartbeat's commit index or
+the clock check each fails within the quick set of 300 seeds. Removing the second round of vote verification does
+not: it needs a vote, a rollback, a confirmation and a catch-up inside one election. The model checker finds that
+case, and it has a scripted test.
+
+## False alarms
+
+Each was a fault of the simulation, and was fixed there without weakening a promise.
+
+- A connection could stay silent in one direction for good while the other kept delivering keepalives, so an agent
+  never reconnected. TCP cannot do that; both directions now break together.
+- Deleting the last copy of a version was flagged even when that copy was corrupt.
+- Convergence required that no call be open, but telemetry never stops.
+
+## Mutations
+
+Removing only the ledger's budget recheck changes nothing in the simulation, because a correct planner never
+overcommits; only the ledger's own test catches it. A second mutation also removes shedding, to show that the
+simulation's check can fail. Without `fsync`, the simulation reports lost liveness before lost data: the replicas
+see their logs as corrupt, and refuse to elect a leader.
