@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/heap"
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
 
@@ -32,6 +33,7 @@ JSON lines on standard error.`,
 				return err
 			}
 			defer config.Injector.Close()
+			go heap.Tune(command.Context())
 			running, err := server.Start(config)
 			if err != nil {
 				return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/heap"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -50,6 +51,7 @@ func measureThreadTime(run func()) time.Duration {
 // about 2 s and reports its exit.
 func BenchmarkCore(b *testing.B) {
 	const cellCount, tasksPerStep, warmupSteps = 4000, 100, 4000
+	go heap.Tune(b.Context())
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	leader, follower := newBenchmarkCore(b), newBenchmarkCore(b)
