@@ -68,6 +68,12 @@ func SelectSegments(stream string, fileSizes map[string]int64) []Segment {
 	return segments
 }
 
+// HasEpoch reports whether the instance with epoch has opened the log directory.
+// Until then the directory may be half restored, and must not be read.
+func HasEpoch(fileSizes map[string]int64, epoch uint64) bool {
+	return slices.ContainsFunc(SelectSegments(Stdout, fileSizes), func(segment Segment) bool { return segment.Start.Epoch == epoch })
+}
+
 // Writer appends to one stream. It is not safe for concurrent use.
 type Writer struct {
 	directory string
@@ -77,7 +83,7 @@ type Writer struct {
 	file      *os.File // of the last segment; nil if the next write starts one
 }
 
-// NewWriter continues stream in directory under a new epoch.
+// NewWriter continues stream in directory under a new epoch, with an empty segment.
 func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -91,7 +97,8 @@ func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
 		}
 		fileSizes[entry.Name()] = info.Size()
 	}
-	return &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: SelectSegments(stream, fileSizes)}, nil
+	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: SelectSegments(stream, fileSizes)}
+	return w, w.startSegment()
 }
 
 // Write appends data. After an error the stream has a gap, and continues with

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -75,6 +77,17 @@ func listHostPaths(allowNetwork bool) []string {
 		paths = append(paths, "/etc/resolv.conf")
 	}
 	return paths
+}
+
+// IsVisible reports whether path, which need not exist, is in a part of the host
+// that every sandbox can read.
+func IsVisible(path string) bool {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return filepath.Dir(path) != path && IsVisible(filepath.Dir(path))
+	}
+	resolved, _ = filepath.Abs(resolved) // fails only without a working directory
+	return slices.ContainsFunc(listHostPaths(true), func(visible string) bool { return strings.HasPrefix(resolved+"/", visible+"/") })
 }
 
 func enterNewRoot(config setup) error {

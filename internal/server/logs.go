@@ -100,6 +100,9 @@ func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object
 	defer tree.Close()
 	for range logPollsPerQuery {
 		fileSizes, err := listFileSizes(tree, "")
+		if err == nil && !joblog.HasEpoch(fileSizes, task.Epoch) {
+			err = checkpoint.ErrNotFound
+		}
 		if err == nil {
 			err = r.relaySegments(tree, "", fileSizes)
 		}

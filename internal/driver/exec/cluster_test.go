@@ -41,6 +41,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"overrun is extended up to max_duration", testOverrun},
 		{"cooperating job moves from its last checkpoint", testCooperatingMove},
 		{"logs continue after the agent is killed", testAgentRestart},
+		{"upload survives the loss of its cell and its server", testUploadFailover},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(jobTest{t, cluster}) })
 	}
@@ -264,4 +265,31 @@ func testAgentRestart(t jobTest) {
 	if stored := t.readLogs("restart", false); stored != expected || strings.Replace(followed, "checkpointed\n", "", 1) != expected {
 		t.Errorf("stored logs = %q, followed logs = %q, expected %q", stored, followed, expected)
 	}
+}
+
+func testUploadFailover(t jobTest) {
+	content, path := make([]byte, 3*client.MaxUploadPartBytes), filepath.Join(t.TempDir(), "artifact")
+	_, _ = rand.NewChaCha8([32]byte{1}).Read(content)
+	var killing sync.Once
+	artifact, err := t.cluster.Tenant.UploadArtifact(t.Context(), "", "failover", bytes.NewReader(content), int64(len(content)), func(doneBytes, _ int64) {
+		if doneBytes == 0 {
+			return
+		}
+		killing.Do(func() {
+			t.cluster.FindProcess("server-0").Kill()
+			for _, process := range t.cluster.Processes {
+				if staged, _ := filepath.Glob(filepath.Join(process.DataDirectory, "cells/*/store/*/upload")); len(staged) > 0 {
+					process.Kill()
+					return
+				}
+			}
+			t.Error("no cell has staged the first part")
+		})
+	})
+	if err != nil || len(artifact.Holders) != 3 {
+		t.Fatalf("artifact = %v, error = %v", artifact, err)
+	}
+	_, err = t.cluster.Tenant.DownloadArtifact(t.Context(), "", "failover", path, nil)
+	t.requireNoError(err)
+	t.requireFile(path, content)
 }

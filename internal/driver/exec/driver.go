@@ -29,6 +29,8 @@ const (
 type Config struct {
 	// AllowNetwork gives jobs the host's network.
 	AllowNetwork bool
+	// PrivateDirectories hold what no job may read: the agent's keys and data.
+	PrivateDirectories []string
 }
 
 // Driver implements [driver.Driver].
@@ -44,6 +46,9 @@ func New(config Config) (*Driver, error) {
 }
 
 func probeSandbox(config Config) error {
+	if index := slices.IndexFunc(config.PrivateDirectories, sandbox.IsVisible); index >= 0 {
+		return fmt.Errorf("%s is in a system directory that jobs can read", config.PrivateDirectories[index])
+	}
 	directory, err := os.MkdirTemp("", "umbra-probe")
 	if err != nil {
 		return err

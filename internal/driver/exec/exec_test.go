@@ -204,6 +204,16 @@ func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
 	}
 }
 
+func TestDriverRefusesPrivateDirectoryThatJobsCanSee(t *testing.T) {
+	link := filepath.Join(t.TempDir(), "link")
+	requireNoError(t, os.Symlink("/usr/lib", link))
+	for _, directory := range []string{"/usr/local/not-created-yet", link} {
+		if _, err := New(Config{PrivateDirectories: []string{directory}}); err == nil || !strings.Contains(err.Error(), directory) {
+			t.Errorf("error = %v, expected one that names %s", err, directory)
+		}
+	}
+}
+
 func TestJobOverItsLimitFails(t *testing.T) {
 	for script, expected := range map[string]string{
 		"for i in 1 2 3 4; do umbra detach; done; sleep 600":             "memory_bytes=104857600",
@@ -345,7 +355,7 @@ func TestLogsKeepOnlyTheirEnd(t *testing.T) {
 	entries, err := os.ReadDir(directory)
 	requireNoError(t, err)
 	last, _ := os.ReadFile(filepath.Join(directory, "stdout.3.20971520"))
-	if len(entries) != joblog.MaxStreamBytes>>20 || string(last) != "end\n" {
-		t.Errorf("log has %d segments, and the last is %q", len(entries), last)
+	if len(entries) != joblog.MaxStreamBytes>>20+1 || string(last) != "end\n" {
+		t.Errorf("stdout and the empty stderr have %d segments, and the last is %q", len(entries), last)
 	}
 }

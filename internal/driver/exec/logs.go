@@ -29,12 +29,12 @@ func openLogPipe(directory, stream string, epoch uint64) (*logPipe, error) {
 	}
 	p := &logPipe{writer: writer, done: make(chan struct{})}
 	if p.readEnd, p.writeEnd, err = os.Pipe(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, writer.Close())
 	}
 	p.raw, err = p.readEnd.SyscallConn()
 	// Opening /dev/stdout checks the pipe's mode, and the job may be another user.
 	if err = errors.Join(err, p.writeEnd.Chmod(0o622)); err != nil {
-		return nil, errors.Join(err, p.readEnd.Close(), p.writeEnd.Close())
+		return nil, errors.Join(err, p.readEnd.Close(), p.writeEnd.Close(), writer.Close())
 	}
 	go func() {
 		defer close(p.done)
