@@ -2,7 +2,7 @@
 //
 // Every decision is made by a [core.Cell]. This package connects it to the world:
 // sessions with the servers, the hardware sensor, the job drivers, the chunk
-// store and the transfer listener. A cell has a mutex and a timer but no
+// store and the transfer listener. A cell has a mutex but no timer or
 // goroutine of its own, so an idle one costs only memory, and a job without data
 // starts and ends on the goroutine that delivers its record or its timer.
 package agent
@@ -70,6 +70,7 @@ type agent struct {
 	exits       *exitLog
 	sensor      *sensor
 	metrics     *metrics
+	timers      timerQueue
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
@@ -93,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.exits, err = openExitLog(config.DataDirectory, config.Injector); err != nil {
 		return err
 	}
-	a.sensor = newSensor(a)
+	a.sensor, a.timers.changed = newSensor(a), newSignal()
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
 	}
@@ -101,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable)
+	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)

@@ -31,13 +31,13 @@ type cell struct {
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
 	pendingDraw   core.Draw
 	isDrawPending bool
+	// timerAt and timerIndex are guarded by the timer queue's mutex.
+	timerAt    int64
+	timerIndex int
 
-	mutex    sync.Mutex
-	core     *core.Cell
-	isClosed bool
-	timer    *time.Timer
-	// timerAt is the time for which timer is set.
-	timerAt     int64
+	mutex       sync.Mutex
+	core        *core.Cell
+	isClosed    bool
 	receiveRate int64
 	isYielding  bool
 	cancels     map[*core.Operation]context.CancelFunc
@@ -49,7 +49,7 @@ type cell struct {
 func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*cell, error) {
 	c := &cell{
 		agent: a, name: name, platform: platform, directory: filepath.Join(a.DataDirectory, "cells", name),
-		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerAt: core.Never,
+		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerIndex: -1,
 		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{},
 	}
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
@@ -64,7 +64,6 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		config.StoredObjects = append(config.StoredObjects, uint64(id))
 	}
 	c.core = core.NewCell(config, c)
-	c.timer = time.AfterFunc(math.MaxInt64, func() { c.update(func(int64) { c.timerAt = core.Never }) })
 	// No instance outlives its agent, so the directories of the last process are garbage.
 	return c, errors.Join(err, checkpoint.RemoveTree(c.getJobsDirectory()))
 }
@@ -88,10 +87,8 @@ func (c *cell) advance(now int64) {
 	}
 	c.core.SetRecentBytes(c.meter.addBytes(now, 0))
 	c.core.Advance(now)
-	// A timer that fires too early is harmless, so it is never postponed.
-	if wakeAt := c.core.NextWakeTime(); wakeAt < c.timerAt {
-		c.timerAt = wakeAt
-		c.timer.Reset(time.Duration(wakeAt)*time.Millisecond - time.Since(c.agent.startedAt))
+	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {
+		c.agent.timers.schedule(c, wakeAt)
 	}
 	if isYielding := c.core.IsPlatformEvacuating(); isYielding != c.isYielding {
 		c.isYielding = isYielding
@@ -135,7 +132,6 @@ func (c *cell) close() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.isClosed = true
-	c.timer.Stop()
 }
 
 func (c *cell) setReading(reading core.Reading) {

@@ -151,7 +151,7 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 	s.mutex.Unlock()
 	s.queued.notify()
 	for stream.Send(request) == nil {
-		time.Sleep(batchDelay)
+		delayNextBatch(len(request.JobEvents))
 		select {
 		case <-s.queued:
 			request = s.takeRequest()

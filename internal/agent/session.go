@@ -24,8 +24,6 @@ const (
 	silenceTimeout = 3 * agentpb.HeartbeatInterval
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
-	// batchDelay follows a message that had content, so that a busy stream sends few large ones.
-	batchDelay = time.Millisecond
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// registrationRetryDelay follows a refused registration.
@@ -210,9 +208,7 @@ func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_
 			return
 		}
 		heartbeat.Reset(agentpb.HeartbeatInterval)
-		if len(request.Reports) > 0 {
-			time.Sleep(batchDelay)
-		}
+		delayNextBatch(len(request.Reports))
 		select {
 		case <-s.queued:
 		case <-heartbeat.C:

@@ -209,7 +209,9 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 		return err
 	}
 	snapshot, err := c.store.Capture(ctx, request)
-	if err != nil {
+	if errors.Is(err, os.ErrPermission) && task.Spec.Exec != nil {
+		return fmt.Errorf("%w: %w", driver.ErrJobFailed, err) // The job has made one of its files unreadable.
+	} else if err != nil {
 		return err
 	}
 	if !isPrecopy {
