@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"os"
@@ -13,15 +14,19 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
+func (c testCaller) readMetrics(ctx context.Context) string {
+	response := c.sendHTTP(ctx, http.MethodGet, "/metrics", "", "")
+	defer response.Body.Close()
+	return string(requireValue(io.ReadAll(response.Body)))
+}
+
 func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, provision.Options{})
 	c.publishCells("p0")
 	requireValue(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(t.Context(), "job", newTestSpec(1))))
-	response := c.newCaller("monitor").sendHTTP(t.Context(), http.MethodGet, "/metrics", "", "")
-	defer response.Body.Close()
-	exposition := string(requireValue(io.ReadAll(response.Body)))
+	exposition := c.newCaller("monitor").readMetrics(t.Context())
 	rules, runbooks := string(requireValue(os.ReadFile("../../deploy/alerts.yml"))), string(requireValue(os.ReadFile("../../docs/runbooks.md")))
 
 	expectedSamples := []string{`umbra_api_submissions_total{outcome="rejected"} 1`, `umbra_fleet_cells{shard="0",state="lost"} 2`}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -139,24 +140,45 @@ const stateRunning = umbrav1.TaskState_TASK_STATE_RUNNING
 func startShardedFleet(t *testing.T) *clustertest.Cluster {
 	shape := devcluster.NewShape(2, 1)
 	shape.ServerCount, shape.ShardCount = 1, 2
-	return clustertest.Start(t, shape)
+	c := clustertest.Start(t, shape)
+	httpClient := newHTTPClient(t, requireValue(c.Config.LoadTLS()), true, true)
+	monitor := testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: requireValue(client.ParseEndpoint(c.Config.Endpoints[0]))}
+	clustertest.WaitUntil(t, "the server has probed both shards", func() bool {
+		return len(regexp.MustCompile(`umbra_server_shard_available{.*} 1`).FindAllString(monitor.readMetrics(t.Context()), -1)) == 2
+	})
+	return c
 }
 
 func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 	t.Parallel()
 	c := startShardedFleet(t)
 	requireValue(c.Tenant.Submit(t.Context(), "filler", newTestSpec(1700, "p0")))
-	const taskCount = 400
-	startedCount := 0
-	for index := range taskCount {
-		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(1))); task.State == stateRunning {
-			startedCount++
+	// About half of the tasks have the full shard as their home.
+	for index := range 20 {
+		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" || task.Epoch != 1 {
+			t.Fatalf("task = %v, expected it started on p1-c0", task)
 		}
 	}
-	// Half of the tasks have the full shard as their home.
-	if startedCount < taskCount*3/4 {
-		t.Errorf("%d of %d tasks started, expected at least three quarters", startedCount, taskCount)
+}
+
+func TestQuotaIsSharedAmongShards(t *testing.T) {
+	t.Parallel()
+	c, ctx := startShardedFleet(t), t.Context()
+	requireValue(c.RunCommand(t, "tenant", "set-quota", clustertest.TenantName, "--running-power", "500W"))
+	requireValue(c.Tenant.Submit(ctx, "first", newTestSpec(400, "p0")))
+	waitForState(t, c.Tenant, "first", stateRunning)
+	if second := requireValue(c.Tenant.Submit(ctx, "second", newTestSpec(400, "p1"))); second.Decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
+		t.Fatalf("decision = %v, expected a deferral", second.Decision)
 	}
+	if third := requireValue(c.Tenant.Submit(ctx, "third", newTestSpec(501, "p1"))); third.Decision.Outcome != umbrav1.Outcome_OUTCOME_REJECTED {
+		t.Errorf("decision = %v, expected a rejection", third.Decision)
+	}
+	time.Sleep(2 * policyInterval)
+	if account := requireValue(c.Tenant.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{})); account.Remaining.GetRunningPowerWatts() != 100 || account.Load.GetLiveTasks() != 2 {
+		t.Errorf("tenant = %v, expected 100 W remaining and 2 live tasks", account)
+	}
+	requireValue(c.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "first"}))
+	waitForState(t, c.Tenant, "second", stateRunning)
 }
 
 func TestPauseAdmissionAndRetirePlatform(t *testing.T) {

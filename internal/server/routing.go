@@ -25,6 +25,10 @@ const (
 	pressureWindow = 32
 	// overflowMargin is the least difference in pressure that is worth a second commit.
 	overflowMargin = maxPressure / 16
+	// lowPressure marks a shard that starts most tasks, or has had too few to
+	// tell. It is worth a try whatever the home's pressure, which at a low request
+	// rate says little.
+	lowPressure = maxPressure / 4
 )
 
 // shardHealth is what this server has observed of a shard.
@@ -89,25 +93,25 @@ func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand) 
 	if len(eligible) == 0 {
 		return home
 	}
-	other, isAvailable := s.selectShard(eligible)
+	other, isAvailable := s.selectShard(eligible, home)
 	if !slices.Contains(eligible, home) {
 		submit.ForwardTo = &other
-	} else if isAvailable && s.shardHealth[other].pressure.Load()+overflowMargin <= s.shardHealth[home].pressure.Load() {
+	} else if isAvailable && s.shardHealth[other].pressure.Load() <= max(lowPressure, s.shardHealth[home].pressure.Load()-overflowMargin) {
 		submit.OverflowTo = &other
 	}
 	return home
 }
 
 // selectShard returns the less pressed of two available shards drawn at random,
-// which keeps the servers from all choosing the same one. If none is
-// available, it returns the first and false.
-func (s *Server) selectShard(shards []uint32) (selected uint32, isAvailable bool) {
+// which keeps the servers from all choosing the same one. If none is available
+// but those in excluded, it returns the first and false.
+func (s *Server) selectShard(shards []uint32, excluded ...uint32) (selected uint32, isAvailable bool) {
 	selected = shards[0]
 	for range 2 {
 		start := rand.IntN(len(shards))
 		for offset := range shards {
 			shard := shards[(start+offset)%len(shards)]
-			if health := &s.shardHealth[shard]; health.isAvailable.Load() {
+			if health := &s.shardHealth[shard]; health.isAvailable.Load() && !slices.Contains(excluded, shard) {
 				if !isAvailable || health.pressure.Load() < s.shardHealth[selected].pressure.Load() {
 					selected, isAvailable = shard, true
 				}
