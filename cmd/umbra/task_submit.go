@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -98,6 +100,12 @@ func newTaskPlanCommand() *cobra.Command {
 func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []string) ([]*taskfile.Task, error)) {
 	flags, fields := command.Flags(), taskfile.Fields()
 	flags.SortFlags = false
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if index := slices.IndexFunc(fields, func(field taskfile.Field) bool { return slices.Contains(field.Aliases, name) }); index >= 0 {
+			name = fields[index].Name
+		}
+		return pflag.NormalizedName(name)
+	})
 	paths := flags.StringArrayP("file", "f", nil, "task `file`, like a FILE argument")
 	fieldValues := make([][]string, len(fields))
 	for i, field := range fields {

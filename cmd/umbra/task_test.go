@@ -56,7 +56,7 @@ func TestClientCommandsOnACluster(t *testing.T) {
 
 func testSubmitAndWait(t *testing.T) {
 	expectCommand(t, "task submit --id once --wait"+shortTask, 0, "State: SUCCEEDED")
-	expectCommand(t, "task submit --id once"+shortTask, 0, "State: SUCCEEDED")
+	expectCommand(t, "task submit --request-id once"+shortTask, 0, "State: SUCCEEDED")
 	expectCommand(t, "task submit --id once"+longTask, exitFailure, `submit "once"`)
 	expectCommand(t, "task submit"+shortTask+" --power 5kW", exitTaskFailed, "EXCEEDS_CELL_CAPACITY", "5000W requested", "Would fit: --power")
 	expectCommand(t, "task submit"+shortTask+" --min-power 1kW", exitUsage, "min_power_watts")

@@ -28,7 +28,7 @@ func (s *Server) registerPages() {
 	}))
 	s.gateway.Handle("GET /{$}", http.RedirectHandler(dashboard.Prefix, http.StatusFound))
 	s.gateway.Handle("GET "+dashboard.Prefix, dashboard.NewPageHandler())
-	s.gateway.Handle("GET "+dashboard.FleetPath, s.requireRoles(roleOperator, dashboard.NewFleetHandler((&fleetService{Server: s}).ListCells)))
+	s.gateway.Handle("GET "+dashboard.FleetPath, s.requireRoles(roleOperator, dashboard.NewFleetHandler(s.listCellsByShard)))
 	s.gateway.Handle("GET /metrics", s.requireRoles(roleMonitor|roleOperator, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	s.gateway.Handle("GET /debug/pprof/", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Index)))
 	s.gateway.Handle("GET /debug/pprof/profile", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Profile)))

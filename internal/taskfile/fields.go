@@ -80,7 +80,7 @@ func Fields() []Field {
 		{"label", []string{"labels"}, Map, "label, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.Spec.Labels, values) }},
 		{"input", []string{"inputs"}, List, "uploaded artifact to mount, as `ARTIFACT` or ARTIFACT=PATH", setInputs},
-		{"output", []string{"outputs", "output-paths"}, List, "`path` in the state directory that commits with the job's success",
+		{"output", []string{"outputs", "output-path", "output-paths"}, List, "`path` in the state directory that commits with the job's success",
 			func(t *Task, values []string) error { t.Spec.OutputPaths = values; return nil }},
 		{"env", nil, Map, "environment variable, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.exec.Env, values) }},
