@@ -35,7 +35,7 @@ func (c *testCluster) restartEachServer() {
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, provision.Options{ShardCount: 2})
-	stopAndCheck := c.startLoad()
+	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	c.restartEachServer()
 	stopAndCheck()
 }
@@ -43,7 +43,7 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 func TestWipedServerRejoinsAndRestartCheckProtectsQuorum(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, provision.Options{})
-	stopAndCheck := c.startLoad()
+	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	c.destroyServer("s0")
 	clustertest.WaitUntil(t, "s1 is needed for the quorum", func() bool { return status.Code(c.checkRestart("s1")) == codes.FailedPrecondition })
 	c.startServer("s0")
@@ -58,7 +58,7 @@ func TestWipedServerRejoinsAndRestartCheckProtectsQuorum(t *testing.T) {
 func TestDeadServerAndLeaderAreReplacedUnderLoad(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
-	stopAndCheck := c.startLoad()
+	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	requireCode(t, codes.FailedPrecondition, getError(c.operator.Cluster.RemoveServer(ctx, &umbrav1.RemoveServerRequest{Server: "s0"})))
 	c.destroyServer("s0")
 	c.joinServer("s3")

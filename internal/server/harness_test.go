@@ -176,14 +176,14 @@ func newTestSpec(watts float64, platforms ...string) *umbrav1.TaskSpec {
 
 // startLoad submits tasks without a pause. The returned function stops it, and
 // fails the test if a submission failed or an acknowledged task is missing.
-func (c *testCluster) startLoad() (stopAndCheck func()) {
-	stopCtx, stop := context.WithCancel(c.t.Context())
-	tenant, result := c.tenant, make(chan error, 1)
+func startLoad(t *testing.T, tenant *client.Client, spec *umbrav1.TaskSpec) (stopAndCheck func()) {
+	stopCtx, stop := context.WithCancel(t.Context())
+	result := make(chan error, 1)
 	var requestIDs []string
 	go func() {
 		for index := 0; sleep(stopCtx, 5*time.Millisecond); index++ {
 			requestID := fmt.Sprintf("load-%d", index)
-			if _, err := tenant.Submit(c.t.Context(), requestID, newTestSpec(10)); err != nil {
+			if _, err := tenant.Submit(t.Context(), requestID, spec); err != nil {
 				result <- err
 				return
 			}
@@ -193,12 +193,12 @@ func (c *testCluster) startLoad() (stopAndCheck func()) {
 	}()
 	return func() {
 		stop()
-		requireCode(c.t, codes.OK, <-result)
+		requireCode(t, codes.OK, <-result)
 		if len(requestIDs) == 0 {
-			c.t.Fatal("the load submitted no task")
+			t.Fatal("the load submitted no task")
 		}
 		for _, requestID := range requestIDs {
-			requireCode(c.t, codes.OK, getError(c.tenant.Tasks.GetTask(c.t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})))
+			requireCode(t, codes.OK, getError(tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})))
 		}
 	}
 }

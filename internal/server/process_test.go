@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -203,4 +204,56 @@ func TestPauseAdmissionAndRetirePlatform(t *testing.T) {
 	c.FindProcess(source).Stop()
 	clustertest.WaitUntil(t, "the platform is retired", func() bool { return getError(c.RunCommand(t, "cluster", "retire-platform", platform)) == nil })
 	requireCode(t, codes.NotFound, getError(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: source})))
+}
+
+func TestAdministrationOfARunningFleet(t *testing.T) {
+	t.Parallel()
+	c, ctx := clustertest.Start(t, devcluster.NewShape(1, 1)), t.Context()
+	run := func(line string) (string, error) { return c.RunCommand(t, strings.Fields(line)...) }
+	requireOutput := func(line, expected string) {
+		t.Helper()
+		if output := requireValue(run(line)); !strings.Contains(output, expected) {
+			t.Fatalf("%s printed %q, expected %q", line, output, expected)
+		}
+	}
+	servers := []string{"server-0", "server-1", "server-2"}
+	requireValue(c.Tenant.Submit(ctx, "job", newTestSpec(100)))
+	stopAndCheck := startLoad(t, c.Tenant, newTestSpec(1e6))
+	for _, name := range servers {
+		clustertest.WaitUntil(t, "it is safe to restart "+name, func() bool { return getError(run("cluster check-restart "+name)) == nil })
+		c.FindProcess(name).Stop()
+		requireOutput("cluster status", "unreachable")
+		requireCode(t, codes.OK, c.FindProcess(name).Start(ctx))
+	}
+	requireOutput("cluster policy --approval-threshold 0.9kW --task-retention 7d", "900W")
+	requireOutput("cluster add-shard 1 server-1", "Shard 1 is on server-1")
+	requireOutput("cluster add-platform p7", "belongs to shard 1")
+	requireOutput("cluster set-replicas server-1 server-2 --shard 1", "server-1, server-2")
+	clustertest.WaitUntil(t, "server-0 leads", func() bool { return getError(run("cluster transfer-leadership server-0")) == nil })
+	stopAndCheck()
+	if task := waitForState(t, c.Tenant, "job", stateRunning); task.Epoch != 1 {
+		t.Errorf("task = %v, expected it to keep epoch 1", task)
+	}
+
+	// server-0 has led, so it has every decision.
+	for _, name := range servers {
+		c.FindProcess(name).Kill()
+	}
+	survivor := c.FindProcess("server-0")
+	credentialsDirectory := survivor.Argv[slices.Index(survivor.Argv, "--credentials-dir")+1]
+	requireValue(c.RunCommand(t, "cluster", "recover", "--accept-data-loss", "--credentials-dir", credentialsDirectory, "--data-dir", survivor.DataDirectory))
+	for _, name := range servers {
+		requireCode(t, codes.OK, c.FindProcess(name).Start(ctx))
+	}
+	clustertest.WaitUntil(t, "the replicas with the old history have rejoined", func() bool {
+		return requireValue(c.Operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})).Shards[0].Converged
+	})
+	clustertest.WaitUntil(t, "the restore is finished", func() bool { return getError(run("backup finish")) == nil })
+	if task := waitForState(t, c.Tenant, "job", stateRunning); task.Epoch <= 1 {
+		t.Errorf("task = %v, expected a new epoch after the recovery", task)
+	}
+	requireOutput("cluster revoke-node agent p0-c0", "Revoked")
+	clustertest.WaitUntil(t, "the revoked agent is cut off", func() bool {
+		return requireValue(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p0-c0"})).Cell.State != umbrav1.CellState_CELL_STATE_READY
+	})
 }

@@ -151,7 +151,7 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	c.publishCells("p0")
 	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
-	stopAndCheck := c.startLoad()
+	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
 	tenant, watchedShards := c.tenant, make(chan uint32, 1)
 	go func() {
