@@ -81,6 +81,7 @@ func addCellDetails(rows *table, cell *umbrav1.Cell) {
 	rows.addField("Cell", fmt.Sprintf("%s (platform %s, shard %d)", cell.Name, cell.Platform, cell.Shard))
 	rows.addField("State", formatEnum(cell.State))
 	rows.addField("Conditions", describeConditions(cell))
+	rows.addField("No exec jobs", cell.ExecUnavailable)
 	rows.addField("Power", describeBudget(cell.ReservedPowerWatts, cell.PowerLimitWatts, cell.SafetyPowerWatts))
 	rows.addField("Heat", describeBudget(cell.ReservedHeatWatts, cell.HeatLimitWatts, cell.SafetyHeatWatts))
 	rows.addField("Storage", units.FormatBytes(cell.ReservedStorageBytes)+" reserved of "+units.FormatBytes(cell.StorageBytes))

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -99,7 +97,7 @@ func newTenantListCommand() *cobra.Command {
 	}
 	isCSV := command.Flags().Bool("csv", false, "print CSV that is safe to open in a spreadsheet")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
-		usages := listUsage(command.Context(), cluster)
+		usages := cluster.ListUsage(command.Context())
 		if *isCSV {
 			headers := []any{"tenant", "succeeded_tasks", "failed_tasks", "cancelled_tasks", "rejected_tasks", "energy_watt_hours", "storage_bytes", "transferred_bytes"}
 			return printCSV(command.OutOrStdout(), usages, headers, func(u *umbrav1.Usage) []any {
@@ -115,26 +113,6 @@ func newTenantListCommand() *cobra.Command {
 		})
 	})
 	return command
-}
-
-func listUsage(ctx context.Context, cluster *connection) iter.Seq2[*umbrav1.Usage, error] {
-	return func(yield func(*umbrav1.Usage, error) bool) {
-		for request := (&umbrav1.ListUsageRequest{PageSize: 1000}); ; {
-			page, err := cluster.Tenants.ListUsage(ctx, request)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, usage := range page.Usage {
-				if !yield(usage, nil) {
-					return
-				}
-			}
-			if request.PageToken = page.NextPageToken; request.PageToken == "" {
-				return
-			}
-		}
-	}
 }
 
 func newTenantSetQuotaCommand() *cobra.Command {

@@ -9,6 +9,7 @@ import { createCloseLink, loadTaskDetails, loadTaskList, loadTaskPreview, TASK_S
 
 // A refresh follows the previous one after MIN_REFRESH_MS, or after REFRESH_FACTOR times its duration.
 const MIN_REFRESH_MS = 2000, REFRESH_FACTOR = 3;
+const VIEWER_ROLES = ["ROLE_TENANT", "ROLE_APPROVER", "ROLE_OPERATOR"];
 const VIEW_LABELS = { fleet: "Fleet", tasks: "Tasks", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
 
 const getElement = (id) => document.getElementById(id);
@@ -21,7 +22,7 @@ let refreshNumber = 0;
 async function signIn() {
   try {
     const { info } = await callMethod("TokenService/GetIdentity");
-    if (info.role === "ROLE_PUBLISHER") throw new Error("A publisher's token cannot read tasks or cells.");
+    if (!VIEWER_ROLES.includes(info.role)) throw new Error(`The role ${formatEnum(info.role)} cannot read tasks or cells.`);
     viewer = { isOperator: info.role === "ROLE_OPERATOR", tenant: info.tenant };
     getElement("identity").textContent = `${info.name} (${formatEnum(info.role)})`;
     getElement("task-filter").elements.filterTenant.hidden = Boolean(viewer.tenant);

@@ -58,6 +58,7 @@ export async function loadCellDetails(name) {
       Heat: formatBudget(cell.reservedHeatWatts, cell.heatLimitWatts),
       Storage: `${formatBytes(cell.reservedStorageBytes)} of ${formatBytes(cell.storageBytes)}, ${formatCount(cell.copyCount)} needed copies`,
       Conditions: describeConditions(cell),
+      "No exec jobs": cell.execUnavailable,
       "Drain blocked": cell.drainBlockers?.map((blocker) => createElement("div", {}, blocker)),
     }),
     cell.timeline && [
