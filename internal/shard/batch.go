@@ -36,23 +36,30 @@ func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCoun
 
 // applyEntry applies a committed entry and releases its effects. The leader has
 // applied its own entries already.
-func (c *Core) applyEntry(event consensus.Event) error {
-	if event.Term != c.leadership.Term || len(event.Data) > 0 && !c.pipeline.isNextEntry(event.Data) {
+func (c *Core) applyEntry(event consensus.Event) (err error) {
+	var changes []*ledger.Change
+	if c.isLeader() && event.Term == c.leadership.Term && len(event.Data) > 0 {
+		changes = c.pipeline.proposer.takeCommitted(event.Data)
+	}
+	if changes == nil && (event.Term != c.leadership.Term || len(event.Data) > 0) {
 		c.stepDown()
 	}
-	c.applied = event.Position
-	switch {
-	case len(event.Data) == 0:
-		c.commitChanges(nil, nil)
-	case c.isLeader():
-		c.pipeline.releaseNextEntry(c.commitChanges)
-	default:
-		changes, err := c.applyBatch(event)
-		if err != nil {
+	if changes == nil && len(event.Data) > 0 {
+		if changes, err = c.applyBatch(event); err != nil {
 			return fmt.Errorf("entry index=%d term=%d: %w", event.Index, event.Term, err)
 		}
-		c.commitChanges(event.Data, changes)
 	}
+	c.applied = event.Position
+	c.store.Append(store.Commit{Position: c.applied, Data: event.Data, Changes: changes})
+	for _, change := range changes {
+		c.committedSequence = change.Transaction.Sequence
+		if c.isLeader() {
+			c.pipeline.uncommitted.pop()
+			c.pipeline.releaseBefore(c.committedSequence)
+		}
+		c.sessions.publishChange(c.state, change)
+	}
+	c.pipeline.releaseProven(c.committedSequence)
 	return nil
 }
 
@@ -86,13 +93,4 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		changes[index] = change
 	}
 	return changes, nil
-}
-
-// commitChanges passes the entry at the applied position to the store and to the agents.
-func (c *Core) commitChanges(data []byte, changes []*ledger.Change) {
-	c.store.Append(store.Commit{Position: c.applied, Data: data, Changes: changes})
-	for _, change := range changes {
-		c.committedSequence = change.Transaction.Sequence
-		c.sessions.publishChange(c.state, change)
-	}
 }

@@ -171,7 +171,7 @@ func (c *Core) setResult(queued queuedCommand, result *ledgerpb.Result) {
 		c.sessions.noteRegistered(call.session, call.commands[queued.index].GetRegister().Cell)
 	}
 	if call.remaining--; call.remaining == 0 {
-		c.pipeline.open.effects = append(c.pipeline.open.effects, call.finish)
+		c.pipeline.openEffects = append(c.pipeline.openEffects, call.finish)
 	}
 }
 

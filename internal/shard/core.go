@@ -81,6 +81,8 @@ type Core struct {
 	logger  *slog.Logger
 	state   *ledger.State
 	planner *planner.Planner
+	// runInBackground, if set, soon calls its argument or a later one on another goroutine.
+	runInBackground func(func())
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -145,7 +147,7 @@ func (c *Core) Step() error {
 	}
 	c.sessions.sendUpdates(c.getTime())
 	if c.isLeader() {
-		if err := errors.Join(c.runQueues(), c.proposeChanges()); err != nil {
+		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
 		}
 	}
@@ -225,10 +227,12 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		c.leadership.Leader = event.Leader
 		if event.Ready {
 			c.leadership.Term = event.Term
+			c.pipeline.proposer = &proposer{log: c.log, term: event.Term}
 			c.planner.BecomeLeader(c.getTime())
 		}
 	case consensus.EventRead:
-		c.pipeline.confirmTicket(event.Ticket)
+		c.pipeline.confirmedTicket = event.Ticket
+		c.pipeline.releaseProven(c.committedSequence)
 		c.runReads(event.Ticket)
 	case consensus.EventSnapshot:
 		c.stepDown()

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -13,130 +10,103 @@ import (
 // pipeline holds the leader's uncommitted changes, and the effects that must
 // stay invisible until those commit.
 //
-// Each Step ends by closing the open stage. A stage with changes becomes a log
-// entry, and is released when that commits. The commit also proves that this
-// replica still led the shard after the stage's commands arrived, so it covers
-// the replies that wrote nothing. A stage without changes gets that proof from
-// a read ticket, or from a later entry. Stages are released in order, so a
-// reply never precedes the commit of anything that it read.
+// The effects of one Step form a stage, which is released once the state at the
+// end of that Step has committed. If the Step changed the state, that commit
+// also proves that this replica still led the shard after the commands arrived,
+// so it covers the replies that wrote nothing. Otherwise the stage gets that
+// proof from a read ticket, or from the commit of any later transaction.
 type pipeline struct {
-	open   stage
-	closed []stage
-	// proposedBytes sums the entries of closed.
+	proposer *proposer
+	// uncommitted holds the changes after the committed sequence. The last openCount are not yet with the proposer.
+	uncommitted fifo[*ledger.Change]
+	openCount   int
+	openEffects []func(error)
+	stages      fifo[stage]
+	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
 	confirmedTicket uint64
 }
 
 type stage struct {
-	changes []*ledger.Change
-	// entry is nil in a stage without changes, which has a ticket instead.
-	entry  []byte
+	sequence uint64
+	// ticket is 0 in a stage with changes.
 	ticket uint64
 	// effects run with nil on release, or with ErrNotLeader if the stage is discarded.
 	effects []func(error)
 }
 
-func (s *stage) runEffects(err error) {
-	for _, effect := range s.effects {
+func runEffects(effects []func(error), err error) {
+	for _, effect := range effects {
 		effect(err)
 	}
 }
 
-// isNextEntry reports whether data is the oldest uncommitted proposal.
-func (p *pipeline) isNextEntry(data []byte) bool {
-	index := slices.IndexFunc(p.closed, func(s stage) bool { return s.entry != nil })
-	return index >= 0 && bytes.Equal(p.closed[index].entry, data)
-}
-
-// releaseNextEntry releases the oldest uncommitted proposal and the stages around it that it unblocks.
-func (p *pipeline) releaseNextEntry(commit func(entry []byte, changes []*ledger.Change)) {
-	for p.closed[0].entry == nil {
-		p.releaseFirst()
-	}
-	commit(p.closed[0].entry, p.closed[0].changes)
-	p.releaseFirst()
-	p.confirmTicket(p.confirmedTicket)
-}
-
-func (p *pipeline) confirmTicket(ticket uint64) {
-	p.confirmedTicket = ticket
-	for len(p.closed) > 0 && p.closed[0].entry == nil && p.closed[0].ticket <= ticket {
-		p.releaseFirst()
+// releaseBefore releases the stages that precede the committed transaction with the given sequence.
+func (p *pipeline) releaseBefore(sequence uint64) {
+	for p.stages.count() > 0 && p.stages.list()[0].sequence < sequence {
+		runEffects(p.stages.pop().effects, nil)
 	}
 }
 
-func (p *pipeline) releaseFirst() {
-	p.proposedBytes -= len(p.closed[0].entry)
-	p.closed[0].runEffects(nil)
-	p.closed[0] = stage{}
-	p.closed = p.closed[1:]
+// releaseProven releases the stages that have committed and need no further proof.
+func (p *pipeline) releaseProven(committedSequence uint64) {
+	for p.stages.count() > 0 && p.stages.list()[0].sequence <= committedSequence && p.stages.list()[0].ticket <= p.confirmedTicket {
+		runEffects(p.stages.pop().effects, nil)
+	}
 }
 
-// runWhenCommitted runs effect once the present state has committed. The open stage must be empty.
+// runWhenCommitted runs effect once the present state has committed. No stage may be open.
 func (p *pipeline) runWhenCommitted(effect func(error)) {
-	if p.proposedBytes == 0 {
+	if p.uncommitted.count() == 0 {
 		effect(nil)
 		return
 	}
-	last := &p.closed[len(p.closed)-1]
+	last := &p.stages.list()[p.stages.count()-1]
 	last.effects = append(last.effects, effect)
 }
 
 // collectChanges moves the planner's new changes to the open stage.
 func (c *Core) collectChanges() {
-	changes := c.planner.TakeChanges()
-	for _, change := range changes {
+	for _, change := range c.planner.TakeChanges() {
 		c.finished.add(change.Transaction)
+		c.pipeline.uncommitted.push(change)
+		c.pipeline.openCount++
 	}
-	c.pipeline.open.changes = append(c.pipeline.open.changes, changes...)
 	for _, err := range c.planner.TakeErrors() {
 		c.stats.PlannerErrors++
 		c.logger.Error("the ledger refused a transaction of the planner", "error", err)
 	}
 }
 
-// proposeChanges closes the open stage. It never waits for more work: batches
-// grow by themselves when commands arrive faster than steps end.
-func (c *Core) proposeChanges() error {
+// closeStage hands the open stage's changes to the proposer.
+func (c *Core) closeStage() (err error) {
 	p := &c.pipeline
 	c.captureSchedules()
-	if len(p.open.changes) == 0 && len(p.open.effects) > 0 {
-		p.closed = append(p.closed, stage{ticket: c.log.RequestRead(), effects: p.open.effects})
+	if p.openCount > 0 {
+		p.stages.push(stage{sequence: c.state.Sequence(), effects: p.openEffects})
+		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.openCount:], c.runInBackground)
+	} else if len(p.openEffects) > 0 {
+		p.stages.push(stage{sequence: c.state.Sequence(), ticket: c.log.RequestRead(), effects: p.openEffects})
 	}
-	for len(p.open.changes) > 0 {
-		entry, changeCount, err := encodeBatch(c.leadership.Term, p.open.changes)
-		if err == nil {
-			err = c.log.Propose(c.leadership.Term, entry)
-		}
-		if errors.Is(err, consensus.ErrNotLeader) {
-			c.stepDown()
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("propose transactions from sequence=%d: %w", p.open.changes[0].Transaction.Sequence, err)
-		}
-		proposed := stage{changes: p.open.changes[:changeCount], entry: entry}
-		if p.open.changes = p.open.changes[changeCount:]; len(p.open.changes) == 0 {
-			proposed.effects = p.open.effects
-		}
-		p.closed = append(p.closed, proposed)
-		p.proposedBytes += len(entry)
+	p.openCount, p.openEffects = 0, nil
+	if p.proposedBytes, err = p.proposer.getStatus(); errors.Is(err, consensus.ErrNotLeader) {
+		c.stepDown()
+		return nil
 	}
-	p.open = stage{}
-	return nil
+	return err
 }
 
 // revertUncommitted restores the committed state. A proposal that commits after
 // all is applied again like any other leader's.
 func (c *Core) revertUncommitted() {
-	stages := append(c.pipeline.closed, c.pipeline.open)
+	discarded := c.pipeline
 	c.pipeline = pipeline{}
-	for _, stage := range slices.Backward(stages) {
-		for _, change := range slices.Backward(stage.changes) {
-			c.planner.Observe(c.state.Revert(change))
-		}
+	for discarded.uncommitted.count() > 0 {
+		c.planner.Observe(c.state.Revert(discarded.uncommitted.popLast()))
 	}
 	c.finished.discardAfter(c.committedSequence)
-	for _, stage := range stages {
-		stage.runEffects(ErrNotLeader)
+	for _, stage := range discarded.stages.list() {
+		runEffects(stage.effects, ErrNotLeader)
 	}
+	runEffects(discarded.openEffects, ErrNotLeader)
 }

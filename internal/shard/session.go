@@ -163,7 +163,7 @@ func (c *Core) captureSchedules() {
 		ledgerCell := c.state.Cell(cell.name)
 		cell.platform = ledgerCell.Record.Platform
 		update := makeFullUpdate(ledgerCell, c.state.Sequence())
-		c.pipeline.open.effects = append(c.pipeline.open.effects, func(err error) {
+		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {
 				c.sessions.attach(cell, update)
 			}

@@ -59,8 +59,8 @@ type Config struct {
 // Commit is one committed log entry and its effect.
 type Commit struct {
 	Position consensus.Position
-	// Data is the encoded storepb.Batch whose transactions caused Changes. Both
-	// are empty for an entry that only advances the position.
+	// Data is the encoded storepb.Batch whose transactions caused Changes. It
+	// is not used without them.
 	Data    []byte
 	Changes []*ledger.Change
 }
