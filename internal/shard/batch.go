@@ -84,6 +84,9 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	}
 	changes := make([]*ledger.Change, len(batch.Transactions))
 	for index, transaction := range batch.Transactions {
+		if index%ledger.PrefetchCount == 0 {
+			c.prefetchTransactions(batch.Transactions[index:min(index+ledger.PrefetchCount, len(changes))])
+		}
 		change, err := c.state.Apply(transaction)
 		if err != nil {
 			return nil, err

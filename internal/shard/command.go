@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -15,8 +16,6 @@ const (
 	maxQueueTime = 1000
 	// A class's turn ends after maxTurnCommands, even if the clock stands still.
 	maxTurnCommands = 1024
-	// clockCheckInterval is the number of commands between two readings of the clock.
-	clockCheckInterval = 8
 )
 
 // call is a group of commands that are answered together.
@@ -111,20 +110,37 @@ func (c *Core) runQueue(class commandClass) error {
 	}
 	clock := c.log.Now()
 	sliceEnd := clock.Add(class.getLimits().timeSlice)
-	for count := 1; count <= maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count++ {
+	chunk := make([]queuedCommand, 0, ledger.PrefetchCount)
+	for count := 0; count < maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count += len(chunk) {
 		now := max(clock.UnixMilli(), c.state.Time())
 		if !c.hasRoom(class) {
 			c.refuseOverdue(class, now)
 			break
 		}
-		if err := c.runCommand(class, queue.pop(), now); err != nil {
+		for chunk = chunk[:0]; len(chunk) < class.getLimits().chunkSize && queue.length > 0; {
+			chunk = append(chunk, queue.pop())
+		}
+		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
 		}
-		if count%clockCheckInterval == 0 {
-			clock = c.log.Now()
-		}
+		clock = c.log.Now()
 	}
 	return nil
+}
+
+func (c *Core) runChunk(class commandClass, chunk []queuedCommand, now int64) (err error) {
+	if len(chunk) > 1 {
+		c.prefetchCommands(chunk)
+	}
+	for _, queued := range chunk {
+		if err == nil {
+			err = c.runCommand(class, queued, now)
+		}
+		if err != nil {
+			queued.call.finish(ErrNotLeader)
+		}
+	}
+	return err
 }
 
 // refuseOverdue answers the tenants' commands that have waited too long behind a stalled log or store.
@@ -148,7 +164,6 @@ func (c *Core) runCommand(class commandClass, queued queuedCommand, now int64) e
 		command := call.commands[queued.index]
 		task, err := c.findFinishedTask(queued)
 		if err != nil {
-			call.finish(ErrNotLeader)
 			return err
 		}
 		c.stats.ExecutedCommands++

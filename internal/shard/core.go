@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
@@ -97,6 +98,7 @@ type Core struct {
 
 	lastMaintenanceTime int64
 	stats               Stats
+	prefetchSink        prefetch.Sink
 }
 
 // NewCore loads the live records from records. Call SetLog before any other method.

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -25,6 +26,8 @@ type classLimits struct {
 	// capacity bounds the queued commands.
 	capacity  int
 	timeSlice time.Duration
+	// chunkSize commands are prefetched and run together, between two checks of the limits.
+	chunkSize int
 	// The class waits while this many transactions, or bytes, are uncommitted.
 	// That bounds how much a limit cut can find ahead of it in the log.
 	uncommittedTransactions int
@@ -34,13 +37,13 @@ type classLimits struct {
 func (c commandClass) getLimits() classLimits {
 	switch c {
 	case classControl:
-		return classLimits{1 << 16, 4 * time.Millisecond, 1 << 15, 64 << 20}
+		return classLimits{1 << 16, 4 * time.Millisecond, 1, 1 << 15, 64 << 20}
 	case classReport:
-		return classLimits{1 << 18, 2 * time.Millisecond, 1 << 14, 32 << 20}
+		return classLimits{1 << 18, 2 * time.Millisecond, ledger.PrefetchCount, 1 << 14, 32 << 20}
 	case classRegistration:
-		return classLimits{1 << 18, time.Millisecond / 2, 1 << 14, 32 << 20}
+		return classLimits{1 << 18, time.Millisecond / 2, 8, 1 << 14, 32 << 20}
 	default:
-		return classLimits{1 << 15, time.Millisecond, 1 << 13, 16 << 20}
+		return classLimits{1 << 15, time.Millisecond, 16, 1 << 13, 16 << 20}
 	}
 }
 
