@@ -4,6 +4,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
+	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
 // prefetchCommands loads what the next commands will read; see package prefetch.
@@ -26,6 +27,7 @@ func (c *Core) prefetchCommands(chunk []queuedCommand) {
 	}
 	for _, submit := range submits {
 		sink += prefetch.Struct(c.state.FindTask(submit.Tenant, submit.RequestId))
+		sink += prefetch.Struct(c.finished.byKey[store.RequestKey{Tenant: submit.Tenant, RequestID: submit.RequestId}])
 	}
 	c.prefetchSink = sink + c.state.PrefetchTasks(taskIDs)
 }
@@ -45,4 +47,21 @@ func (c *Core) prefetchTransactions(chunk []*ledgerpb.Transaction) {
 		}
 	}
 	c.prefetchSink = c.state.PrefetchTasks(replacedIDs) + c.state.PrefetchIndexes(createdTasks)
+}
+
+// prefetchSessions loads what passing the next committed changes to their agents will read.
+func (c *Core) prefetchSessions(chunk []*ledger.Change) {
+	var sink prefetch.Sink
+	cellNames := make([]string, 0, ledger.PrefetchCount)
+	for _, change := range chunk {
+		if len(change.Tasks) > 0 {
+			task := change.Transaction.Tasks[0]
+			cellNames = append(cellNames, task.Cell)
+			sink += prefetch.Struct(change.Tasks[0].Old) + prefetch.Struct(task) + prefetch.String(task.Cell)
+		}
+	}
+	for _, name := range cellNames {
+		sink += prefetch.Struct(c.sessions.cells[name])
+	}
+	c.prefetchSink = sink
 }

@@ -126,17 +126,24 @@ func (c *Core) submitRegistrations(session *Session, registrations []*ledgerpb.R
 }
 
 func (c *Core) submitReports(session *Session, reports []*agentpb.NumberedReport) {
-	commands := make([]*ledgerpb.Command, 0, len(reports))
-	answers := make([]*agentpb.ReportResult, 0, len(reports))
+	// The check is a loop of its own, in which its cache misses overlap.
 	for _, numbered := range reports {
-		answer := &agentpb.ReportResult{Cell: numbered.Report.GetCell(), Number: numbered.Number}
-		if cell := c.sessions.cells[answer.Cell]; cell == nil || cell.session != session {
-			c.logger.Warn("closed a session that reported for a cell that it had not registered", "cell", answer.Cell)
+		if cell := c.sessions.cells[numbered.Report.GetCell()]; cell == nil || cell.session != session {
+			c.logger.Warn("closed a session that reported for a cell that it had not registered", "cell", numbered.Report.GetCell())
 			c.sessions.close(session)
 			return
 		}
-		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: numbered.Report}})
-		answers = append(answers, answer)
+	}
+	messages := make([]struct {
+		command ledgerpb.Command
+		kind    ledgerpb.Command_Report
+		answer  agentpb.ReportResult
+	}, len(reports))
+	commands, answers := make([]*ledgerpb.Command, len(reports)), make([]*agentpb.ReportResult, len(reports))
+	for index, numbered := range reports {
+		m := &messages[index]
+		m.command.Kind, m.kind.Report, m.answer.Cell, m.answer.Number = &m.kind, numbered.Report, numbered.Report.Cell, numbered.Number
+		commands[index], answers[index] = &m.command, &m.answer
 	}
 	c.Submit(commands, nil, func(results []*ledgerpb.Result, err error) {
 		if err != nil {
