@@ -96,6 +96,7 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 		defer server.Close()
 		go server.Serve(listener) //nolint:errcheck // It returns only when it is closed.
 	}
+	options.execConfig.PrivateDirectories = []string{options.credentialsDirectory, config.DataDirectory}
 	if options.isExecDisabled {
 		config.ExecUnavailable = "the agent runs with --disable-exec"
 	} else if execDriver, err := exec.New(options.execConfig); err != nil {

@@ -6,10 +6,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
@@ -98,8 +97,7 @@ func (s *sensor) run() {
 func (s *sensor) runStream() (wasAttached bool, err error) {
 	a := s.agent
 	connection, err := grpc.NewClient("passthrough:///"+a.HardwareAddress,
-		grpc.WithTransportCredentials(credentials.NewTLS(a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleHardware)))),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes)))
+		client.NewDialOptions(a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleHardware)))...)
 	if err != nil {
 		return false, err
 	}

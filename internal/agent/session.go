@@ -5,16 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
@@ -52,12 +51,7 @@ type session struct {
 
 // dialServer returns a connection that is established on first use.
 func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(credentials.NewTLS(a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleServer)))),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return a.Injector.DialContext(ctx, "tcp", address)
-		}),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes)))
+	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Injector.DialContext)
 }
 
 // chooseServer returns the server with the given index in an endless rotation.
@@ -173,7 +167,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	defer cancel(nil)
 	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errServerSilent) })
 	defer watchdog.Stop()
-	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx)
+	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx, grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes))
 	if err != nil {
 		return "", errors.Join(context.Cause(ctx), err)
 	}

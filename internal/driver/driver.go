@@ -24,10 +24,11 @@ const (
 var ErrJobFailed = errors.New("job failed")
 
 // ComputeDirtyShare returns the share of its state that a job is declared to
-// rewrite while it does work microjoules. The share may exceed 1.
+// rewrite while it does work microjoules. The share may exceed 1. The declaration
+// is per granted interval, which is also what the planner admits.
 func ComputeDirtyShare(task *ledgerpb.Task, work int64) float64 {
 	spec := task.Spec
-	intervalWork := spec.Power * cmp.Or(spec.CheckpointInterval, task.CheckpointInterval, spec.Duration)
+	intervalWork := spec.Power * cmp.Or(task.CheckpointInterval, spec.Duration)
 	return float64(spec.DirtyMillionths) * float64(work) / (1e6 * float64(max(1, intervalWork)))
 }
 

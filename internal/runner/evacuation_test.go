@@ -101,7 +101,7 @@ func TestCheckpointPlane(t *testing.T) {
 		check: func(t *testing.T, result *report.Report, tasks []report.TaskLine) {
 			expectAllSavedWithoutDisplacement(t, result, tasks)
 			if actual, limit := result.Evacuations[0].BytesSent, int64(1.5*evacuatedJobCount*evacuatedStateBytes); actual > limit {
-				t.Errorf("bytes sent = %d, expected at most %d, since a pre-copy is useless", actual, limit)
+				t.Errorf("bytes sent = %d, expected at most %d", actual, limit)
 			}
 		},
 	}, {

@@ -17,6 +17,10 @@ const (
 	// Up to maxAdmittedMoves transfer at once. The send limiter serves them in order,
 	// so the later ones only use the link while an earlier one's receiver cannot.
 	maxAdmittedMoves = 16
+	// A pre-copy ages while it waits. So beyond minAdmittedMoves, a job must
+	// rewrite at most 1/staleShareDivisor of its state before its turn.
+	minAdmittedMoves  = 3
+	staleShareDivisor = 32
 	// A job that is paused without a pre-copy would wait behind the others that are.
 	// So beyond minPausedMoves of them, their data must fit in pausedLinkTime.
 	minPausedMoves = 2
@@ -89,13 +93,15 @@ func (c *Cell) admitMoves() {
 	}
 	slices.SortStableFunc(queued, func(a, b *job) int { return cmp.Compare(a.move.attempt, b.move.attempt) })
 	for _, j := range queued {
+		m := j.move
 		if !ledger.NeedsObject(j.task.Spec) {
 			c.admitMove(j, false)
 		} else if link.moveCount < maxAdmittedMoves && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
-			j.move.unsentBytes = c.estimateUnsentBytes(j)
-			if isPrecopy := c.isConverging(j); isPrecopy || link.pausedCount < minPausedMoves || link.pausedBytes < c.countLinkBytes(pausedLinkTime) {
+			m.unsentBytes = c.estimateUnsentBytes(j)
+			// A pre-copy is wasted on a job that rewrites its state about as fast as the link carries it.
+			if isPrecopy := 2*c.estimateRewrite(j, m.unsentBytes) <= m.unsentBytes; c.hasRoom(link, j, isPrecopy) {
 				c.admitMove(j, isPrecopy)
-				link.addMove(j.move)
+				link.addMove(m)
 			}
 		}
 	}
@@ -103,23 +109,30 @@ func (c *Cell) admitMoves() {
 
 // linkUsage sums the moves that are capturing or sending.
 type linkUsage struct {
-	moveCount, pausedCount int
-	pausedBytes            int64
+	moveCount, pausedCount   int
+	unsentBytes, pausedBytes int64
 }
 
 func (u *linkUsage) addMove(m *move) {
 	u.moveCount++
+	u.unsentBytes += m.unsentBytes
 	if m.isPaused {
 		u.pausedCount++
 		u.pausedBytes += m.unsentBytes
 	}
 }
 
-// isConverging reports whether a pre-copy is worth its bytes. It is wasted on a
-// job that rewrites its state about as fast as the link carries it.
-func (c *Cell) isConverging(j *job) bool {
-	linkTime := j.move.unsentBytes * 1000 / max(1, c.budget.reading.LinkRate)
-	return 2*estimateDirtyBytes(j, j.granted.power*linkTime) <= j.move.unsentBytes
+// hasRoom reports whether the job would lose little by waiting on the link rather than in the queue.
+func (c *Cell) hasRoom(link linkUsage, j *job, isPrecopy bool) bool {
+	if isPrecopy {
+		return link.moveCount < minAdmittedMoves || c.estimateRewrite(j, link.unsentBytes) <= j.task.Spec.StateBytes/staleShareDivisor
+	}
+	return link.pausedCount < minPausedMoves || link.pausedBytes < c.countLinkBytes(pausedLinkTime)
+}
+
+// estimateRewrite returns how much of its state the job rewrites while the link carries byteCount.
+func (c *Cell) estimateRewrite(j *job, byteCount int64) int64 {
+	return estimateDirtyBytes(j, j.granted.power*(byteCount*1000/max(1, c.budget.reading.LinkRate)))
 }
 
 func (c *Cell) admitMove(j *job, isPrecopy bool) {

@@ -93,7 +93,7 @@ func TestJobsThatRewriteAllStateArePausedInOrderWithoutPrecopy(t *testing.T) {
 	var tasks []*pb.Task
 	for id := range uint64(5) {
 		task, _ := h.startJob(id+1, hour)
-		task.Spec.DirtyMillionths, task.Spec.CheckpointInterval, task.Move = 1e6, 100, newMove(100-id)
+		task.Spec.DirtyMillionths, task.CheckpointInterval, task.Move = 1e6, 100, newMove(100-id)
 		tasks = append(tasks, task)
 	}
 	h.apply(&agentpb.ScheduleUpdate{Tasks: tasks})
@@ -113,7 +113,7 @@ func TestPrecopyRoundsAreBounded(t *testing.T) {
 	h := newHarness(t)
 	task, _ := h.startJob(1, 10*hour)
 	task.Spec.StateBytes, task.Move = 40e9, newMove(7)
-	task.Spec.CheckpointInterval = hour
+	task.CheckpointInterval = hour
 	h.put(task)
 	for range 3 {
 		h.capture(core.PurposePrecopy)
@@ -139,4 +139,31 @@ func TestTargetPreparesAndStartsOnlyAfterTransfer(t *testing.T) {
 	h.expectNoOperation(core.OperationStop)
 	h.complete(core.OperationStart, core.Result{})
 	h.expectPower(100 * watt)
+}
+
+func TestJobThatEndsAsItsMoveIsAdmittedExits(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startJob(1, second)
+	task.Move, object.Replicas[1].Fetching = newMove(7), true
+	h.put(task, object)
+	h.now = second
+	object.Replicas[1].Fetching = false
+	h.put(object)
+	h.capture(core.PurposeResult)
+}
+
+func TestPrecopiesThatWouldAgeOnLinkStayQueued(t *testing.T) {
+	for interval, expected := range map[int64]int{hour: 16, 10 * second: 8, second: 3} {
+		h := newHarness(t)
+		h.setReading(core.Reading{Power: 2_000 * watt, Heat: 2_000 * watt, LinkRate: linkRate})
+		var tasks []*pb.Task
+		for id := range uint64(20) {
+			task, _ := h.startJob(id+1, hour)
+			task.CheckpointInterval, task.Move = interval, newMove(id+1)
+			tasks = append(tasks, task)
+		}
+		if h.apply(&agentpb.ScheduleUpdate{Tasks: tasks}); len(h.operations) != expected {
+			t.Errorf("pre-copies with an interval of %d ms = %d, expected %d", interval, len(h.operations), expected)
+		}
+	}
 }

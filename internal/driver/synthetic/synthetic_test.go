@@ -50,8 +50,8 @@ func (f *fixture) check(err error) {
 }
 
 func (f *fixture) start(epoch uint64, checkpoint *ledgerpb.Checkpoint) {
-	f.job.Task = &ledgerpb.Task{Id: 1, Epoch: epoch, Checkpoint: checkpoint, Spec: &ledgerpb.Spec{
-		Power: 1, CheckpointInterval: intervalWork, StateBytes: 64 * extentBytes, DirtyMillionths: 250_000,
+	f.job.Task = &ledgerpb.Task{Id: 1, Epoch: epoch, Checkpoint: checkpoint, CheckpointInterval: intervalWork, Spec: &ledgerpb.Spec{
+		Power: 1, StateBytes: 64 * extentBytes, DirtyMillionths: 250_000,
 	}}
 	var err error
 	f.instance, err = synthetic.Driver{}.Start(f.Context(), f.job)
