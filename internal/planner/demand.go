@@ -95,10 +95,10 @@ func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	}
 	demand := timeline.Demand{
 		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
-		Start: now, LatestStart: Never, End: spec.Deadline, MinRun: minRun, IsContinuous: spec.ForbidSuspension,
+		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: minRun, IsContinuous: spec.ForbidSuspension,
 	}
 	if spec.ForbidSuspension {
-		demand.LatestStart = now
+		demand.LatestStart = demand.Start
 	}
 	return demand
 }

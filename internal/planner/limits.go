@@ -13,7 +13,7 @@ import (
 
 // Times, in milliseconds.
 const (
-	// restoreDelay is how long after an unforecast cut an unforecast rise takes effect at the earliest.
+	// restoreDelay is how long after a fall an unforecast rise takes effect at the earliest.
 	restoreDelay = 3_000
 	// stalenessGrace gives a publisher time to reach a new leader or a reconnected cell.
 	stalenessGrace = 5_000
@@ -31,8 +31,10 @@ const fallbackPercent = 65
 
 // cutHistory remembers when a cell's limits last fell below their forecast, and how fast they are falling.
 type cutHistory struct {
-	lastCutAt int64
-	lastFall  timeline.Load
+	// lastFallAt is when the observed limits last fell, forecast or not.
+	lastFallAt int64
+	lastCutAt  int64
+	lastCut    timeline.Load
 	// headroom is the further fall that is expected until headroomExpiry.
 	headroom       timeline.Load
 	headroomExpiry int64
@@ -43,19 +45,22 @@ func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
 	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
 		return
 	}
+	if cell.Telemetry.PowerLimit < old.Telemetry.GetPowerLimit() || cell.Telemetry.HeatLimit < old.Telemetry.GetHeatLimit() {
+		h.lastFallAt = now
+	}
 	fall := findLimit(old.Limits, now).Minus(findLimit(cell.Limits, now))
 	if fall = (timeline.Load{Power: max(0, fall.Power), Heat: max(0, fall.Heat)}); fall == (timeline.Load{}) {
 		return
 	}
 	if interval := max(minRampInterval, now-h.lastCutAt); interval <= maxRampInterval {
 		// The lesser of two falls is the trend, so one deep step adds no headroom.
-		previous := h.lastFall
+		previous := h.lastCut
 		h.headroom = timeline.Load{
 			Power: min(fall.Power, previous.Power) * rampLookahead / interval, Heat: min(fall.Heat, previous.Heat) * rampLookahead / interval,
 		}
 		h.headroomExpiry = now + interval*3/2
 	}
-	h.lastCutAt, h.lastFall = now, fall
+	h.lastFallAt, h.lastCutAt, h.lastCut = now, now, fall
 }
 
 // getHeadroom returns the load that new profiles leave free because the limits are still falling.
@@ -105,8 +110,8 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		previous := record.Limits
 		record.Telemetry = advanceObservation(now, publication, previous)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if cell != nil && now < cell.cut.lastCutAt+restoreDelay {
-			record.Limits = delayRise(record.Limits, previous, cell.cut.lastCutAt+restoreDelay)
+		if cell != nil && now < cell.cut.lastFallAt+restoreDelay {
+			record.Limits = delayRise(record.Limits, previous, cell.cut.lastFallAt+restoreDelay)
 		}
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)

@@ -157,6 +157,7 @@ func (p *Planner) promoteWaiters() {
 				p.setRetry(w, 0)
 			}
 			p.setTier(w, tierWithinShare)
+			usage.startedPower += w.task.Spec.Power
 			usage.power += w.task.Spec.Power
 			usage.reservedWork += computeQuotaWork(w.task)
 		}

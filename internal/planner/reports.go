@@ -31,7 +31,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	task := copyTask(old)
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
-		if task.WorkTime < getReservationEnd(task) {
+		if task.WorkTime < getReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*profilePadding {
 			return &ledgerpb.Result{}
 		}
 		task.Failure = fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(task.Spec.MaxDuration)*time.Millisecond)

@@ -75,15 +75,18 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 	}
 	rank := p.classify(task, owner)
 	bookingTime := p.computeBookingTime(task, rank)
-	hasPrecedence := rank == classCritical || rank != classOverShare && p.isOtherTenantOverShare(owner)
+	hasPrecedence := rank == classCritical || p.isCrowdedOut(owner)
 	isBacklogShort := len(p.backlog.waiters) < max(minShortBacklog, len(p.fleet.all.members))
-	if now < bookingTime && !hasPrecedence && (!isBacklogShort || rank < classStandard) {
+	shouldWait := now < bookingTime && !hasPrecedence && (!isBacklogShort || rank < classStandard)
+	if shouldWait && !isBacklogShort {
 		estimate := search.describeOutlook()
 		estimate.start, estimate.end = bookingTime, bookingTime+computeRemainingWork(now, task)/task.Spec.Power
 		return estimate
 	}
 	search.demand.LatestStart = latestStart
-	search.run(preferredCells)
+	if search.run(preferredCells); shouldWait {
+		return search.describeOutlook()
+	}
 	if plan := p.considerDisplacement(&search, rank, hasPrecedence, now >= bookingTime); plan != nil {
 		return outlook{isReserved: true, displaced: plan.admit(task)}
 	}

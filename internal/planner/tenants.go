@@ -43,6 +43,8 @@ type tenant struct {
 	weight               int64
 	liveTasks            int64
 	power, criticalPower int64
+	// startedPower leaves out the future reservations.
+	startedPower int64
 	// reservedWork is in millijoules, so that the sum cannot overflow.
 	reservedWork int64
 	// demoted holds the waiters that were set aside because of a share or a quota.
@@ -117,6 +119,9 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		return
 	}
 	owner.power += sign * task.Spec.Power
+	if ledger.IsStarted(task) {
+		owner.startedPower += sign * task.Spec.Power
+	}
 	owner.reservedWork += sign * computeQuotaWork(task)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		owner.criticalPower += sign * task.Spec.Power
@@ -168,13 +173,13 @@ func (p *Planner) computeShare(owner, applicant *tenant, minPercent int64) int64
 	return max(timeline.MulDiv(p.fleet.power, owner.weight, totalWeight), p.fleet.power/100*min(50, minPercent*owner.weight))
 }
 
-// isOtherTenantOverShare reports whether a tenant other than owner holds more than its share.
-func (p *Planner) isOtherTenantOverShare(owner *tenant) bool {
+// isCrowdedOut reports whether owner holds less than its share while another tenant holds more.
+func (p *Planner) isCrowdedOut(owner *tenant) bool {
 	largest := p.tenants.largest
 	if largest == nil || largest == owner || largest.power == 0 {
 		return false
 	}
-	return largest.power > p.computeShare(largest, owner, minSharePercent)
+	return largest.power > p.computeShare(largest, owner, minSharePercent) && owner.power < p.computeShare(owner, owner, minSharePercent)
 }
 
 // getOwnPower returns what the task contributes to its tenant's power.
@@ -201,8 +206,12 @@ func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant)
 		isWithin(owner.criticalPower, cmp.Or(p.getQuota(owner.name).criticalPower, p.computeShare(owner, applicant, minCriticalSharePercent))) {
 		return classCritical
 	}
+	power := owner.startedPower
+	if isBooked(task) {
+		power = owner.power
+	}
 	switch {
-	case (p.tenants.totalWeight > owner.weight || applicant != owner) && !isWithin(owner.power, p.computeShare(owner, applicant, minSharePercent)):
+	case (p.tenants.totalWeight > owner.weight || applicant != owner) && !isWithin(power, p.computeShare(owner, applicant, minSharePercent)):
 		return classOverShare
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
 		return classBatch

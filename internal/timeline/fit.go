@@ -135,16 +135,6 @@ func (t *Timeline) RemoveProfile(profile []Grant) {
 	}
 }
 
-// CanAdd reports whether every grant of profile fits in the free load.
-func (t *Timeline) CanAdd(profile []Grant) bool {
-	for _, grant := range profile {
-		if !grant.Load.FitsIn(t.MinimumFree(grant.Start, grant.End)) {
-			return false
-		}
-	}
-	return true
-}
-
 // MulDiv returns a x b / c for non-negative a and b and positive c, rounded
 // down. It saturates instead of overflowing.
 func MulDiv(a, b, c int64) int64 {

@@ -1,0 +1,145 @@
+package planner
+
+import (
+	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestCutAndSheddingAreOneTransactionAndSpareCriticalWork(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("critical", 4, 100, minute, hour, asCritical)
+	s.submitMany("standard", 7, 100, minute, hour)
+	s.submitMany("batch", 7, 100, minute, hour, asBatch)
+
+	s.changes = nil
+	s.tryCommand(newPublishCommand(s.newPublication("p0-c0", 1300)))
+
+	expectEqual(t, "transactions", len(s.changes), 1)
+	expectEqual(t, "shed tasks", len(s.changes[0].Tasks), 7)
+	expectEqual(t, "critical power", s.sumPower("critical"), 400)
+	expectEqual(t, "standard power", s.sumPower("standard"), 700)
+	s.expectDecision("batch0", acceptedWithChanges, "LIMIT_REDUCED")
+	s.advance(3 * minute)
+	s.expectStatus("batch0", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestCutDropsLeastWorkAndRejectsOnlyAtLatestStart(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("old", 900, minute, 70*second)
+	s.advance(20 * second)
+	s.submit("young", 900, minute, 70*second)
+	s.advance(second)
+
+	s.publish("p0-c0", 1300)
+	expectEqual(t, "power of the old task", s.sumPower("old"), 900)
+	s.expectDecision("young", deferred, "LIMIT_REDUCED")
+	s.advance(10*second - 1)
+	s.expectStatus("young", pb.Status_STATUS_STARTED)
+	s.advance(1)
+	s.expectDecision("young", rejected, "LIMIT_REDUCED")
+}
+
+func TestLimitBelowSafetyShareSuspendsAllUntilRestoredWithHysteresis(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("critical", 900, minute, hour, asCritical)
+	s.submit("continuous", 100, minute, hour, withoutSuspension)
+
+	s.publish("p0-c0", 100)
+	s.expectDecision("critical", deferred, "LIMIT_REDUCED")
+	expectEqual(t, "epoch of the job that cannot be suspended", s.tasks["continuous"].Epoch, 2)
+	s.advance(second)
+	s.publish("p0-c0", 2000)
+	s.advance(restoreDelay - second - 1)
+	expectEqual(t, "power before the delay", s.sumPower(""), 0)
+	s.advance(1)
+	expectEqual(t, "power after the delay", s.sumPower(""), 1000)
+}
+
+func TestOscillatingLimitCausesOneShedding(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", 18, 100, 10*minute, hour)
+	for range 20 {
+		s.publish("p0-c0", 1300)
+		s.advance(second)
+		s.publish("p0-c0", 2000)
+		s.advance(second)
+	}
+	for requestID, task := range s.tasks {
+		if task.Decision.Version > 2 {
+			t.Errorf("%s has %d decisions, expected at most 2", requestID, task.Decision.Version)
+		}
+	}
+}
+
+func TestRampRedecidesFewTasks(t *testing.T) {
+	const taskCount = 60
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", taskCount, 30, 10*minute, hour)
+	for step := range int64(90) {
+		s.advance(second)
+		s.publish("p0-c0", 2000-700*(step+1)/90)
+	}
+	var versionCount uint64
+	for _, task := range s.tasks {
+		versionCount += task.Decision.Version - 1
+	}
+	if versionCount > taskCount/2 {
+		t.Errorf("ramp caused %d decisions, expected at most %d", versionCount, taskCount/2)
+	}
+}
+
+func TestStrandedTaskMovesToCellThatMakesRoom(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.submit("large", 1800, minute, 70*second, onCell("p0-c0"))
+	s.submitMany("small", 18, 100, minute, hour)
+	s.advance(30 * second)
+
+	s.publish("p0-c0", 1300)
+	expectEqual(t, "move target", s.tasks["large"].Move.GetTarget(), "p0-c1")
+	s.execute(s.newHandoffCommand(s.tasks["large"]))
+	s.advance(2 * minute)
+	s.expectStatus("large", pb.Status_STATUS_SUCCEEDED)
+	s.expectStatus("small0", pb.Status_STATUS_SUCCEEDED)
+}
+
+func TestOlderPublicationIsDropped(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	older := s.newPublication("p0-c0", 2000)
+	s.publish("p0-c0", 1300)
+	sequence := s.state.Sequence()
+
+	s.execute(newPublishCommand(older))
+	expectEqual(t, "sequence", s.state.Sequence(), sequence)
+}
+
+func TestObservationBelowForecastIsCutUnlessItPrecedesTheStep(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	rise := s.newStep(10*second, 2000)
+	s.publish("p0-c0", 200, rise)
+	s.submit("a", 1000, minute, hour)
+
+	s.advance(10*second + 5)
+	s.publish("p0-c0", 200, rise)
+	expectEqual(t, "power after a publication that was in transit", s.sumPower("a"), 1000)
+	s.advance(maxObservationAge)
+	s.publish("p0-c0", 200, rise)
+	expectEqual(t, "power after a later publication", s.sumPower("a"), 0)
+}
+
+func TestStaleTelemetryFallsBackButNotAtElection(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	publication := s.newPublication("p0-c0", 2000)
+	publication.Telemetry.ValidUntil = s.now + 10*second
+	s.execute(newPublishCommand(publication))
+	s.submitMany("task", 18, 100, 10*minute, hour)
+
+	s.now += 20 * second
+	s.planner.BecomeLeader(s.now)
+	s.advance(stalenessGrace - 1)
+	expectEqual(t, "power within the grace period", s.sumPower("task"), 1800)
+	s.advance(1)
+	expectEqual(t, "power after it", s.sumPower("task"), 1100)
+	s.publish("p0-c0", 2000)
+	expectEqual(t, "power after a publication", s.sumPower("task"), 1800)
+}

@@ -1,0 +1,178 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// runRandomCommands drives a small overloaded shard, and checks it after every step.
+func runRandomCommands(t *testing.T, seed uint64) *testShard {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := newTestShard(t, 2, 2)
+	s.setPolicy(&pb.Policy{ApprovalThreshold: 1500 * watt})
+	for step := range 400 {
+		s.changes = nil
+		s.tryCommand(s.drawCommand(random, step))
+		s.advance(random.Int64N(3) * random.Int64N(300))
+		if random.IntN(20) == 0 {
+			for _, change := range slices.Backward(s.changes) {
+				s.planner.Observe(s.state.Revert(change))
+			}
+			s.planner.BecomeLeader(s.now)
+		}
+		s.settle()
+		s.checkDeferrals()
+		if actual, expected := describeIndexes(s.planner), describeIndexes(New(s.state)); actual != expected {
+			t.Fatalf("step %d: incremental indexes:\n%s\nexpected those built from the records:\n%s", step, actual, expected)
+		}
+	}
+	return s
+}
+
+func (s *testShard) drawCommand(random *rand.Rand, step int) *pb.Command {
+	cell := fmt.Sprintf("p%d-c%d", random.IntN(2), random.IntN(2))
+	tenant := fmt.Sprint("tenant", random.IntN(3)*random.IntN(2))
+	if tasks := s.state.Tasks(); len(tasks) > 0 && random.IntN(3) == 0 {
+		switch task := tasks[random.IntN(len(tasks))]; {
+		case task.Move != nil:
+			return s.newHandoffCommand(task)
+		case isAwaitingApproval(task):
+			return newApproveCommand(task.RequestId, random.IntN(4) > 0)
+		case random.IntN(4) == 0:
+			return &pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey(task.RequestId)}}
+		case !ledger.IsStarted(task):
+			return &pb.Command{Kind: &pb.Command_Explain{Explain: newKey(task.RequestId)}}
+		case random.IntN(3) == 0:
+			return newExitCommand(task, &pb.ExitReport{ExitCode: random.Int32N(2)})
+		default:
+			return s.newProgressCommand(task, random.Int64N(1+2*ledger.EstimateWorkDone(task, s.now)))
+		}
+	}
+	switch random.IntN(20) {
+	case 0, 1, 2:
+		return newPublishCommand(s.newPublication(cell, min(2000, random.Int64N(4000)),
+			s.newStep(random.Int64N(5*second), random.Int64N(2000)), s.newStep(5*second+random.Int64N(5*second), 2000)))
+	case 3:
+		return &pb.Command{Kind: &pb.Command_SetQuota{SetQuota: &pb.Quota{
+			Tenant: tenant, Weight: random.Int64N(3), RunningPower: random.Int64N(3) * 2000 * watt,
+		}}}
+	case 4:
+		return &pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: cell, Draining: random.IntN(4) == 0}}}
+	}
+	power, duration := 20+random.Int64N(40)*random.Int64N(45), 100+random.Int64N(20*second)
+	spec := s.newSpec(power, duration, duration+random.Int64N(30*second), withHeat(random.Int64N(2*power)), withMinPower(min(power, 1+random.Int64N(2*power))))
+	spec.Priority, spec.ForbidSuspension = umbrav1.Priority(1+random.IntN(3)), random.IntN(6) == 0
+	spec.MaxAttempts, spec.MaxDuration = 2, 2*duration
+	if random.IntN(5) == 0 {
+		spec.Platforms = []string{getPlatformName(cell)}
+	}
+	if random.IntN(8) == 0 {
+		spec.EarliestStart = s.now + random.Int64N(10*second)
+	}
+	return newSubmitCommand(fmt.Sprint(tenant, "/", step), spec)
+}
+
+// checkDeferrals fails if a task waits within the rejection margin of its deadline, or a profile breaks its spec.
+func (s *testShard) checkDeferrals() {
+	for _, task := range s.state.Tasks() {
+		spec := task.Spec
+		if !ledger.IsAccepting(task.Decision.Outcome) && s.now >= spec.Deadline-RejectionMargin {
+			s.Fatalf("task still waits %d ms before its deadline: %v", spec.Deadline-s.now, task)
+		}
+		for index, segment := range task.Reservation {
+			hasGap := index > 0 && task.Reservation[index-1].End < segment.Start
+			if segment.Power < spec.MinPower || segment.Power > spec.Power || segment.Start < spec.EarliestStart ||
+				segment.End > spec.Deadline || hasGap && spec.ForbidSuspension {
+				s.Fatalf("segment %d breaks the spec: %v", index, task)
+			}
+		}
+	}
+}
+
+// describeIndexes lists what the planner derives from the records alone.
+func describeIndexes(p *Planner) string {
+	var lines []string
+	for name, cell := range p.fleet.cells {
+		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedCount, cell.criticalPower, cell.bookedMemory))
+	}
+	for name, owner := range p.tenants.byName {
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
+	}
+	queuedCount := 0
+	for id, w := range p.backlog.waiters {
+		_, hasAlarm := p.backlog.alarms.Get(w.newItem(w.alarm))
+		lines = append(lines, fmt.Sprint("waiter ", id, w.task.Revision, w.rank, hasAlarm))
+		if w.tier < tierOverQuota && len(w.task.Spec.Platforms) == 0 {
+			queuedCount++
+		}
+	}
+	slices.Sort(lines)
+	counts := p.fleet.all.queues.counts
+	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.alarms.Len(), counts[0]+counts[1]-queuedCount,
+		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize)
+}
+
+func TestRandomCommandsKeepPromisesAndIndexes(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRandomCommands(t, seed) })
+	}
+}
+
+func TestEqualCommandsGiveEqualRecords(t *testing.T) {
+	first, second := runRandomCommands(t, 1), runRandomCommands(t, 1)
+	for requestID, task := range first.tasks {
+		if !proto.Equal(task, second.tasks[requestID]) {
+			t.Fatalf("second run = %v, expected %v", second.tasks[requestID], task)
+		}
+	}
+}
+
+func TestLoadIndexAndCellHeapMatchLinearScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var index loadIndex
+	var heap cellHeap
+	cells, keys := make([]*cellEntry, 40), map[*cellEntry]int64{}
+	for position := range cells {
+		cells[position] = &cellEntry{heapIndex: -1}
+	}
+	for range 20_000 {
+		if cell := cells[random.IntN(len(cells))]; random.IntN(3) == 0 {
+			delete(keys, cell)
+			index.remove(cell)
+			heap.remove(cell)
+		} else {
+			keys[cell] = random.Int64N(1 << random.IntN(30))
+			index.put(cell, keys[cell])
+			heap.put(cell, keys[cell])
+		}
+		from := random.IntN(bucketCount)
+		next, previous, least := bucketCount, -1, int64(Never)
+		for cell, key := range keys {
+			bucket := getBucket(key)
+			if least = min(least, key); bucket >= from {
+				next = min(next, bucket)
+			}
+			if bucket <= from {
+				previous = max(previous, bucket)
+			}
+			if !slices.Contains(index.buckets[bucket], cell) || getBucket(key+1024) < bucket {
+				t.Fatalf("cell with load %d is not in bucket %d, or buckets are not monotonic", key, bucket)
+			}
+		}
+		if index.findNext(from) != next || index.findPrevious(from) != previous {
+			t.Fatalf("buckets around %d = %d and %d, expected %d and %d", from, index.findPrevious(from), index.findNext(from), previous, next)
+		}
+		if len(heap.items) != len(keys) || len(keys) > 0 && heap.items[0].key != least {
+			t.Fatalf("heap = %v, expected %d items from key %d", heap.items, len(keys), least)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package planner
+
+import (
+	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestCriticalTaskPostponesRatherThanDrops(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("tight", 9, 100, minute, minute+second, asBatch)
+	s.submitMany("loose", 9, 100, minute, hour)
+	s.submit("critical", 500, 10*second, hour, asCritical)
+
+	s.expectDecision("critical", accepted, "WITHIN_BUDGET")
+	expectEqual(t, "power of the tight tasks", s.sumPower("tight"), 900)
+	expectEqual(t, "power of the loose tasks", s.sumPower("loose"), 400)
+}
+
+func TestOnlyCriticalTaskDropsStartedWork(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("batch", 1800, minute, minute+5*second, asBatch)
+	s.advance(second)
+	s.submit("standard", 500, 10*second, 20*second)
+	s.expectDecision("standard", deferred, "INSUFFICIENT_POWER")
+
+	s.submit("critical", 500, 10*second, 20*second, asCritical)
+	s.expectDecision("critical", accepted, "WITHIN_BUDGET")
+	s.expectDecision("batch", deferred, "PREEMPTED")
+}
+
+func TestCriticalWorkIsSpreadBelowWhatCutLeaves(t *testing.T) {
+	s := newTestShard(t, 1, 4)
+	s.submit("large", 1000, minute, hour)
+	s.submitMany("critical", 24, 100, minute, hour, asCritical)
+	for name, cell := range s.planner.fleet.cells {
+		if cell.criticalPower > 1100*watt {
+			t.Errorf("critical power on %s = %d, expected at most 1100 W", name, cell.criticalPower)
+		}
+	}
+}
+
+func TestRunningPowerQuotaBlocksOnlyItsTenant(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.setQuota(&pb.Quota{Tenant: "capped", RunningPower: 300 * watt})
+	s.submitMany("capped/", 40, 100, 10*second, hour)
+	s.submit("free/0", 100, 10*second, hour)
+
+	s.expectDecision("capped/3", deferred, "QUOTA_EXCEEDED")
+	s.expectDecision("free/0", accepted, "WITHIN_BUDGET")
+	for range 30 {
+		s.advance(second)
+		expectEqual(t, "power of the capped tenant", s.sumPower("capped/"), 300)
+	}
+	s.setQuota(&pb.Quota{Tenant: "capped"})
+	expectEqual(t, "power without the quota", s.sumPower("capped/"), 1800)
+}
+
+func TestTaskAboveShardShareOfQuotaWaits(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 100 * watt, LiveTasks: 1, Total: &pb.Quota{RunningPower: 400 * watt}})
+	s.submit("a", 300, minute, hour)
+
+	s.expectDecision("a", deferred, "QUOTA_EXCEEDED")
+	expectEqual(t, "refusal beyond live_tasks", s.tryCommand(newSubmitCommand("b", s.newSpec(1, minute, hour))).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
+}
+
+func TestFloodUsesIdleCapacityAndDoesNotSlowOthers(t *testing.T) {
+	for name, option := range map[string]specOption{"batch": asBatch, "critical": asCritical} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 1, 4)
+			s.submitMany("flood/", 500, 100, 10*minute, hour, option)
+			s.advance(second)
+			expectEqual(t, "power of the lone tenant", s.sumPower("flood/"), 4*1800)
+
+			s.submitMany("other/", 10, 100, minute, hour)
+			expectEqual(t, "power of the other tenant", s.sumPower("other/"), 1000)
+		})
+	}
+}
+
+func TestBackloggedTenantsSharePowerByWeight(t *testing.T) {
+	s := newTestShard(t, 1, 4)
+	s.setQuota(&pb.Quota{Tenant: "heavy", Weight: 3})
+	s.submitMany("light/", 400, 100, 10*second, hour)
+	s.submitMany("heavy/", 400, 100, 10*second, 2*hour)
+
+	// The tasks that light started while it was alone finish first.
+	s.advance(21 * second)
+	var heavyPower int64
+	for range 40 {
+		s.advance(second)
+		heavyPower += s.sumPower("heavy/")
+	}
+	if percent := heavyPower * 100 / (40 * 4 * 1800); percent < 70 || percent > 80 {
+		t.Errorf("tenant with weight 3 of 4 had %d%% of the power, expected 70 to 80", percent)
+	}
+}
