@@ -30,6 +30,8 @@ const (
 	SlotCount = 1024
 	// MaxShards is the largest number of shards.
 	MaxShards = 256
+	// maxPlatforms is ten times the largest supported fleet.
+	maxPlatforms = 40_000
 )
 
 // Directory is one revision of the directory. It is immutable, and safe for concurrent use.
@@ -74,6 +76,8 @@ func (d Directory) Validate() error {
 		return fmt.Errorf("slots names shard %d, and there are %d shards", slices.Max(d.Slots), len(d.Shards))
 	case int(d.SigningAuthority) >= len(d.Authorities):
 		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
+	case len(d.Platforms) > maxPlatforms:
+		return fmt.Errorf("there would be %d platforms, and the limit is %d", len(d.Platforms), maxPlatforms)
 	case len(d.TokenKeySeed) != ed25519.SeedSize:
 		return fmt.Errorf("token_key_seed has %d bytes, expected %d", len(d.TokenKeySeed), ed25519.SeedSize)
 	}

@@ -87,8 +87,15 @@ func (d Directory) CountPlatforms() []int {
 	return platformCounts
 }
 
-// SelectPlatformShard returns the ready shard that has the fewest platforms.
-func (d Directory) SelectPlatformShard() uint32 {
+// AssignPlatforms gives each new one of platforms the ready shard that then has
+// the fewest, in a directory that is being edited.
+func (d Directory) AssignPlatforms(platforms []string) {
 	platformCounts := d.CountPlatforms()
-	return uint32(slices.Index(platformCounts, slices.Min(platformCounts)))
+	for _, platform := range platforms {
+		if _, isKnown := d.Platforms[platform]; !isKnown {
+			shard := slices.Index(platformCounts, slices.Min(platformCounts))
+			d.Platforms[platform] = uint32(shard)
+			platformCounts[shard]++
+		}
+	}
 }

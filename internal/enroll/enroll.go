@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -63,8 +64,8 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 	return pki.CreateCredentials(credentialsDirectory, applyGrant(pki.Bundle{}, grant, key))
 }
 
-// RunRenewal keeps the certificate, the trusted authorities and the server
-// addresses of an agent or a hardware adapter current until ctx ends.
+// RunRenewal keeps the certificate, the trusted authorities, the revocations and
+// the server addresses of an agent or a hardware adapter current until ctx ends.
 func RunRenewal(ctx context.Context, credentials *pki.Credentials, dial DialFunc) {
 	for {
 		interval := min(max(time.Until(credentials.Certificate().NotAfter)/10, minCheckInterval), maxCheckInterval)
@@ -118,7 +119,8 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 	if err != nil {
 		return false, err
 	}
-	if grant.CertificatePem == "" && grant.AuthoritiesPem == bundle.AuthoritiesPEM && slices.Equal(grant.ServerAddresses, bundle.ServerAddresses) {
+	if grant.CertificatePem == "" && grant.AuthoritiesPem == bundle.AuthoritiesPEM &&
+		slices.Equal(grant.ServerAddresses, bundle.ServerAddresses) && maps.Equal(grant.RevokedNodes, bundle.RevokedNodes) {
 		return false, nil
 	}
 	err = credentials.Update(applyGrant(bundle, grant, key))
@@ -138,5 +140,6 @@ func applyGrant(bundle pki.Bundle, grant *enrollpb.Grant, key pki.Key) pki.Bundl
 		bundle.CertificatePEM, bundle.KeyPEM = grant.CertificatePem, string(key.PEM)
 	}
 	bundle.AuthoritiesPEM, bundle.ServerAddresses, bundle.TokenPublicKey = grant.AuthoritiesPem, grant.ServerAddresses, grant.TokenPublicKey
+	bundle.RevokedNodes = grant.RevokedNodes
 	return bundle
 }

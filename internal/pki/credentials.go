@@ -37,6 +37,8 @@ type Bundle struct {
 	ServerAddresses []string `json:"server_addresses"`
 	// TokenPublicKey verifies API tokens.
 	TokenPublicKey ed25519.PublicKey `json:"token_public_key"`
+	// RevokedNodes holds, by Identity.String, the generation below which a node's certificates are void.
+	RevokedNodes map[string]uint64 `json:"revoked_nodes,omitempty"`
 }
 
 // Credentials is a node's current Bundle. It is safe for concurrent use, and
@@ -145,7 +147,7 @@ func (c *Credentials) NewClientConfig(verifier Verifier) *tls.Config {
 		// and verifies the chain against the current authorities.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyPeer(state, c.current.Load().authorities, verifier)
+			return c.current.Load().verifyPeer(state, verifier)
 		},
 	}
 }
@@ -156,7 +158,7 @@ func (c *Credentials) NewServerConfig(verifier Verifier) *tls.Config {
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.SessionTicketsDisabled = true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return verifyPeer(state, c.current.Load().authorities, verifier)
+		return c.current.Load().verifyPeer(state, verifier)
 	}
 	return config
 }
@@ -193,18 +195,21 @@ func NewJoinConfig(authoritiesPEM string) *tls.Config {
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // VerifyConnection verifies the chain and the identity.
 		VerifyConnection: func(state tls.ConnectionState) error {
-			return verifyPeer(state, authorities, ExpectRole(RoleServer))
+			return (&parsedBundle{authorities: authorities}).verifyPeer(state, ExpectRole(RoleServer))
 		},
 	}
 }
 
-func verifyPeer(state tls.ConnectionState, authorities *x509.CertPool, verifier Verifier) error {
+func (b *parsedBundle) verifyPeer(state tls.ConnectionState, verifier Verifier) error {
 	identity, ok := GetPeerIdentity(state)
 	if !ok {
 		return errors.New("peer sent no certificate")
 	}
-	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: authorities}); err != nil {
+	if _, err := state.PeerCertificates[0].Verify(x509.VerifyOptions{Roots: b.authorities}); err != nil {
 		return fmt.Errorf("verify certificate of %s: %w", identity, err)
+	}
+	if identity.Generation < b.RevokedNodes[identity.String()] {
+		return fmt.Errorf("the certificate of %s is revoked", identity)
 	}
 	return verifier(identity)
 }

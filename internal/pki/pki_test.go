@@ -80,6 +80,9 @@ func TestHandshakeChecksAuthorityAndIdentity(t *testing.T) {
 	foreignBundle := foreignAuthority.issueBundle(t, serverIdentity, time.Hour)
 	foreignBundle.AuthoritiesPEM = authority.certificatePEM
 	foreign := createTestCredentials(t, foreignBundle)
+	revokingBundle := authority.issueBundle(t, serverIdentity, time.Hour)
+	revokingBundle.RevokedNodes = map[string]uint64{"agent/agent-0": agentIdentity.Generation + 1}
+	revoking := createTestCredentials(t, revokingBundle)
 	anyNode := ExpectRole(RoleServer, RoleAgent)
 	for _, test := range []struct {
 		name           string
@@ -94,6 +97,7 @@ func TestHandshakeChecksAuthorityAndIdentity(t *testing.T) {
 		{"client with the wrong role", agent.NewClientConfig(anyNode), server.NewServerConfig(ExpectRole(RoleServer)), "peer is agent/agent-0"},
 		{"foreign server", agent.NewClientConfig(anyNode), foreign.NewServerConfig(anyNode), "unknown authority"},
 		{"foreign client", foreign.NewClientConfig(anyNode), server.NewPublicServerConfig(func([]string) string { return "h2" }), "unknown authority"},
+		{"revoked client", agent.NewClientConfig(anyNode), revoking.NewServerConfig(anyNode), "revoked"},
 		{"expired client", expired.NewClientConfig(anyNode), server.NewServerConfig(anyNode), "expired"},
 		{"client without a certificate", NewJoinConfig(authority.certificatePEM), server.NewServerConfig(anyNode), "certificate"},
 	} {

@@ -176,11 +176,11 @@ func buildDirectory(options Options) (directory.Directory, error) {
 	for slot := range directory.SlotCount {
 		initial.Slots = append(initial.Slots, uint32(slot%shardCount))
 	}
-	for index, platform := range options.Platforms {
+	for _, platform := range options.Platforms {
 		if err := pki.ValidateName(platform); err != nil {
 			return directory.Directory{}, fmt.Errorf("platform %w", err)
 		}
-		initial.Platforms[platform] = uint32(index % shardCount)
 	}
-	return initial, nil
+	initial.AssignPlatforms(options.Platforms)
+	return initial, initial.Validate()
 }

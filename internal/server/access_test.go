@@ -214,8 +214,12 @@ func TestJoinTokenWorksOnceAndExpires(t *testing.T) {
 
 	dial := (&net.Dialer{}).DialContext
 	requireCode(t, codes.OK, enroll.Renew(ctx, credentials, dial))
+	peer := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: request.Role, Name: "p0-c1"}, t.TempDir())
 	requireValue(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: request.Role, Name: request.Name}))
 	requireCode(t, codes.Unauthenticated, enroll.Renew(ctx, credentials, dial))
+	if err := enroll.Renew(ctx, peer, dial); err != nil || peer.Bundle().RevokedNodes["agent/p0-c0"] <= credentials.Identity().Generation {
+		t.Errorf("error = %v, revocations = %v, expected the peer to learn of the revocation", err, peer.Bundle().RevokedNodes)
+	}
 	requireCode(t, codes.OK, enroll.Renew(ctx, c.joinNode(request, t.TempDir()), dial))
 
 	request.Lifetime = durationpb.New(time.Millisecond)

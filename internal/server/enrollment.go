@@ -157,7 +157,10 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 }
 
 func newGrant(current *view) *enrollpb.Grant {
-	return &enrollpb.Grant{AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(), TokenPublicKey: current.DeriveTokenPublicKey()}
+	return &enrollpb.Grant{
+		AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(),
+		TokenPublicKey: current.DeriveTokenPublicKey(), RevokedNodes: current.RevokedNodes,
+	}
 }
 
 // Renew first reads the directory from shard 0: a stale copy could turn a rotation back, or outlive a revocation.

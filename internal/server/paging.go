@@ -97,9 +97,9 @@ type keyed[T any] struct {
 }
 
 // mergePages returns one page of a listing that each shard sorts by key. Items
-// with equal keys are adjacent, and on the same page. It reads a page from
-// every shard, and returns the items up to the lowest key beyond which some
-// shard has more. A shard's page that was not used up is read again next time.
+// with equal keys are adjacent, and on the same page. A shard's page that was not
+// used up is read again by the next call, so shards are read in pages of a
+// fraction of the size, and a whole listing reads each item about twice.
 func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, request pageRequest,
 	extract func(shard uint32, page *shardpb.QueryResult) []keyed[T],
 ) (merged []keyed[T], nextPageToken string, err error) {
@@ -108,42 +108,58 @@ func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, req
 		return nil, "", err
 	}
 	shardCount := s.loadView().shardCount
-	pages, items := make([]*shardpb.QueryResult, shardCount), make([][]keyed[T], shardCount)
-	err = forEachShard(shardCount, func(shard uint32) (err error) {
-		if !slices.Contains(position.Finished, shard) {
-			if pages[shard], err = s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: pageSize, PageToken: position.Tokens[shard]}); err == nil {
-				items[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry keyed[T]) bool { return entry.key <= string(position.LastKey) })
-			}
+	shardPageSize := (pageSize + int32(shardCount) - 1) / int32(shardCount)
+	// unread holds the items of each shard's page that have not been returned.
+	pages, unread := make([]*shardpb.QueryResult, shardCount), make([][]keyed[T], shardCount)
+	readPage := func(shard uint32) (err error) {
+		if slices.Contains(position.Finished, shard) {
+			pages[shard] = nil
+		} else if pages[shard], err = s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: position.Tokens[shard]}); err == nil {
+			unread[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry keyed[T]) bool { return entry.key <= string(position.LastKey) })
 		}
 		return err
-	})
-	if err != nil {
-		return nil, "", err
 	}
-	merged = slices.Concat(items...)
-	slices.SortStableFunc(merged, func(a, b keyed[T]) int { return cmp.Compare(a.key, b.key) })
-	lastKey := string(position.LastKey)
-	if len(merged) > 0 {
-		lastKey = merged[min(len(merged), int(pageSize))-1].key
-	}
-	for shard, page := range pages {
-		if len(page.GetNextPageToken()) > 0 {
-			lastKey = min(lastKey, findLastKey(items[shard], position.LastKey))
+	for err = forEachShard(shardCount, readPage); err == nil; {
+		isFull := len(merged) >= int(pageSize)
+		if spent := findSpentPage(pages, unread); spent >= 0 {
+			position.advance(uint32(spent), pages[spent])
+			if pages[spent] = nil; !isFull {
+				err = readPage(uint32(spent))
+			}
+			continue
 		}
-	}
-	for shard, page := range pages {
-		if page != nil && findLastKey(items[shard], position.LastKey) <= lastKey {
-			position.advance(uint32(shard), page)
+		taken := takeLowestKey(unread)
+		if isFull || len(taken) == 0 {
+			nextPageToken, err = position.encode(shardCount)
+			return merged, nextPageToken, err
 		}
+		merged, position.LastKey = append(merged, taken...), []byte(taken[0].key)
 	}
-	position.LastKey = []byte(lastKey)
-	nextPageToken, err = position.encode(shardCount)
-	return slices.DeleteFunc(merged, func(entry keyed[T]) bool { return entry.key > lastKey }), nextPageToken, err
+	return nil, "", err
 }
 
-func findLastKey[T any](items []keyed[T], fallback []byte) string {
-	if len(items) == 0 {
-		return string(fallback)
+// findSpentPage returns a shard whose page has no unread item, or -1.
+func findSpentPage[T any](pages []*shardpb.QueryResult, unread [][]keyed[T]) int {
+	for shard, page := range pages {
+		if page != nil && len(unread[shard]) == 0 {
+			return shard
+		}
 	}
-	return items[len(items)-1].key
+	return -1
+}
+
+// takeLowestKey removes and returns the first item of each list that starts with the lowest key.
+func takeLowestKey[T any](lists [][]keyed[T]) (taken []keyed[T]) {
+	var lowest *keyed[T]
+	for _, list := range lists {
+		if len(list) > 0 && (lowest == nil || list[0].key < lowest.key) {
+			lowest = &list[0]
+		}
+	}
+	for index, list := range lists {
+		if len(list) > 0 && list[0].key == lowest.key {
+			taken, lists[index] = append(taken, list[0]), list[1:]
+		}
+	}
+	return taken
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// maxPlatforms is ten times the largest supported fleet.
-const maxPlatforms = 40_000
-
 // platformRequest asks assignPlatforms for the shards of platforms.
 type platformRequest struct {
 	platforms []string
@@ -62,14 +59,12 @@ func (s *Server) assignPlatforms() {
 				isDrained = true
 			}
 		}
+		var platforms []string
+		for _, request := range requests {
+			platforms = append(platforms, request.platforms...)
+		}
 		err := s.commitDirectory(s.lifetime, nil, func(edited directory.Directory) error {
-			for _, request := range requests {
-				for _, platform := range request.platforms {
-					if err := addPlatform(edited, platform, nil); err != nil {
-						return err
-					}
-				}
-			}
+			edited.AssignPlatforms(platforms)
 			return nil
 		})
 		for _, request := range requests {
@@ -88,10 +83,8 @@ func addPlatform(edited directory.Directory, platform string, shard *uint32) err
 	case isKnown && shard != nil && *shard != assigned:
 		return status.Errorf(codes.AlreadyExists, "platform %s belongs to shard %d; drain and retire it before adding it to another", platform, assigned)
 	case isKnown:
-	case len(edited.Platforms) >= maxPlatforms:
-		return status.Errorf(codes.FailedPrecondition, "the cluster has the maximum of %d platforms", maxPlatforms)
 	case shard == nil:
-		edited.Platforms[platform] = edited.SelectPlatformShard()
+		edited.AssignPlatforms([]string{platform})
 	case *shard >= edited.CountReadyShards():
 		return status.Errorf(codes.InvalidArgument, "shard is %d, and the cluster has %d shards", *shard, edited.CountReadyShards())
 	default:

@@ -131,7 +131,9 @@ type Grant struct {
 	ServerAddresses []string `protobuf:"bytes,3,rep,name=server_addresses,json=serverAddresses,proto3" json:"server_addresses,omitempty"`
 	TokenPublicKey  []byte   `protobuf:"bytes,4,opt,name=token_public_key,json=tokenPublicKey,proto3" json:"token_public_key,omitempty"`
 	// Only for a server that joins.
-	Directory     *directorypb.Directory `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory *directorypb.Directory `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
+	// As in the directory.
+	RevokedNodes  map[string]uint64 `protobuf:"bytes,6,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -201,6 +203,13 @@ func (x *Grant) GetDirectory() *directorypb.Directory {
 	return nil
 }
 
+func (x *Grant) GetRevokedNodes() map[string]uint64 {
+	if x != nil {
+		return x.RevokedNodes
+	}
+	return nil
+}
+
 var File_enroll_enrollpb_enroll_proto protoreflect.FileDescriptor
 
 const file_enroll_enrollpb_enroll_proto_rawDesc = "" +
@@ -212,13 +221,17 @@ const file_enroll_enrollpb_enroll_proto_rawDesc = "" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
-	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\"\xe8\x01\n" +
+	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\"\xf5\x02\n" +
 	"\x05Grant\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\x12'\n" +
 	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\x12)\n" +
 	"\x10server_addresses\x18\x03 \x03(\tR\x0fserverAddresses\x12(\n" +
 	"\x10token_public_key\x18\x04 \x01(\fR\x0etokenPublicKey\x128\n" +
-	"\tdirectory\x18\x05 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory2\x81\x01\n" +
+	"\tdirectory\x18\x05 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x12J\n" +
+	"\rrevoked_nodes\x18\x06 \x03(\v2%.umbra.enroll.Grant.RevokedNodesEntryR\frevokedNodes\x1a?\n" +
+	"\x11RevokedNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x81\x01\n" +
 	"\rEnrollService\x126\n" +
 	"\x04Join\x12\x19.umbra.enroll.JoinRequest\x1a\x13.umbra.enroll.Grant\x128\n" +
 	"\x05Renew\x12\x1a.umbra.enroll.RenewRequest\x1a\x13.umbra.enroll.GrantB:Z8github.com/kobalt-orbital/umbra/internal/enroll/enrollpbb\x06proto3"
@@ -235,24 +248,26 @@ func file_enroll_enrollpb_enroll_proto_rawDescGZIP() []byte {
 	return file_enroll_enrollpb_enroll_proto_rawDescData
 }
 
-var file_enroll_enrollpb_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_enroll_enrollpb_enroll_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_enroll_enrollpb_enroll_proto_goTypes = []any{
 	(*JoinRequest)(nil),           // 0: umbra.enroll.JoinRequest
 	(*RenewRequest)(nil),          // 1: umbra.enroll.RenewRequest
 	(*Grant)(nil),                 // 2: umbra.enroll.Grant
-	(*directorypb.Directory)(nil), // 3: umbra.directory.Directory
+	nil,                           // 3: umbra.enroll.Grant.RevokedNodesEntry
+	(*directorypb.Directory)(nil), // 4: umbra.directory.Directory
 }
 var file_enroll_enrollpb_enroll_proto_depIdxs = []int32{
-	3, // 0: umbra.enroll.Grant.directory:type_name -> umbra.directory.Directory
-	0, // 1: umbra.enroll.EnrollService.Join:input_type -> umbra.enroll.JoinRequest
-	1, // 2: umbra.enroll.EnrollService.Renew:input_type -> umbra.enroll.RenewRequest
-	2, // 3: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Grant
-	2, // 4: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Grant
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 0: umbra.enroll.Grant.directory:type_name -> umbra.directory.Directory
+	3, // 1: umbra.enroll.Grant.revoked_nodes:type_name -> umbra.enroll.Grant.RevokedNodesEntry
+	0, // 2: umbra.enroll.EnrollService.Join:input_type -> umbra.enroll.JoinRequest
+	1, // 3: umbra.enroll.EnrollService.Renew:input_type -> umbra.enroll.RenewRequest
+	2, // 4: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Grant
+	2, // 5: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Grant
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_enroll_enrollpb_enroll_proto_init() }
@@ -266,7 +281,7 @@ func file_enroll_enrollpb_enroll_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_enroll_enrollpb_enroll_proto_rawDesc), len(file_enroll_enrollpb_enroll_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

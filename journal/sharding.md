@@ -1,0 +1,65 @@
+# Routing among shards
+
+## Overflow
+
+A task's home shard is a hash of its tenant and request ID. If the home is full, the task should go to a
+shard with room, but no request may pass through a coordinator.
+
+| Option | Verdict |
+| --- | --- |
+| Ask other shards for a dry run | A second planning step for each deferred task, at the time when planners are busiest. Not built. |
+| Shards report free power | Free power does not say whether tasks fit: heat, fragmentation and the backlog bind too. Not built. |
+| Each server averages the first decisions that it relays | Kept. It needs no messages, and measures what matters. |
+
+A server offers the home the less pressed of two random shards, and the home uses the offer only if it
+cannot start the task. The first rule made an offer only if the other shard's pressure was clearly lower.
+That never fires at a low request rate, because pressure decays between requests and a full home looks
+like an idle one. Now any shard with low pressure is offered.
+
+Goodput on real clusters of 640 cells, from `umbra scenario generate wave --state 0`. The runs of a row
+were side by side on a shared machine, once each. The planner changed between the rows.
+
+| Seed | Rule | 1 shard | 8 shards | 8 shards, no overflow |
+| --- | --- | --- | --- | --- |
+| 11 | First | 0.9077 | 0.9038 | 0.9019 |
+| 12 | Second | 0.9481 | 0.9450 | 0.9460 |
+
+Eight shards cost 0.3 to 0.4 points. We had expected overflow to be what closes that gap, and it makes no
+measurable difference here: 400 hashed requests a second load equal shards equally. It stays for unequal
+shards, and for one that was added later and is nobody's home.
+
+All six runs, those with one shard too, failed the check `P2/reserved_over_limit` by a few watts.
+
+## Homes do not move
+
+An added shard could take over slots of the hash, and so relieve the first shard of its one commit for
+each request. But the old home holds 30 days of request IDs for those slots. Moving a slot needs a fence
+in the old home's log against servers with a stale table, and either a copy of its IDs or a lookup there
+for every request until they expire. We left that out. A cluster that grows from one shard gains cells and
+planning capacity, and its request rate stays bounded by the shards that it started with.
+
+## Quotas
+
+An equal split of a quota was the first idea, and is wrong for ordinary tasks: 500 W over 8 shards rejects
+a task of 120 W for good. So each share carries the total, a shard rejects only against the total, and a
+task above the share waits. The leader of shard 0 moves unused share to waiting tasks. It lowers shares,
+reads again, and only then raises others; a property test lets tasks take any free share between the
+steps, and applies each step to a random subset of shards.
+
+The first rebalancer summed a tenant's live tasks from a listing, which scans the tenant's whole history
+of request IDs. It now reads the planner's totals.
+
+## Listings
+
+A sorted listing merges the shards. The first version read a full page from every shard for each page
+that it returned, so its cost grew with the number of shards. Reading pages of a fraction of the size, and
+refilling only the shard that runs out, reads each item about twice. Assigning new platforms had a similar
+flaw: it counted every shard's platforms again for each one.
+
+| 64,000 cells on 16 shards, one server | Before | After |
+| --- | --- | --- |
+| List every cell (3 runs) | 1.3 to 1.9 s | 0.43 to 0.51 s |
+| First telemetry of 32,000 platforms | 7.4 and 7.7 s | 1.0 s |
+
+A watch at first ended when any shard was unavailable, so one shard's outage stopped every waiting
+client. It now retries that shard while another answers, and a watch of one task follows only its owner.
