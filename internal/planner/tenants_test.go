@@ -86,7 +86,7 @@ func TestBackloggedTenantsSharePowerByWeight(t *testing.T) {
 	s.submitMany("heavy/", 400, 100, 10*second, 2*hour)
 
 	// The tasks that light started while it was alone finish first.
-	s.advance(21 * second)
+	s.advance(31 * second)
 	var heavyPower int64
 	for range 40 {
 		s.advance(second)
