@@ -9,10 +9,13 @@ import (
 )
 
 const (
-	// Packs with less than smallPackBytes of live data are merged once there are
-	// more than maxSmallPackCount, since opening an object reads every pack's index.
-	smallPackBytes    = 1 << 20
+	// Small packs are merged once there are more than maxSmallPackCount, since
+	// opening an object reads every pack's index. A pack is small if it holds less
+	// than one part in smallPackDivisor of the live data, within the bounds below.
 	maxSmallPackCount = 16
+	smallPackDivisor  = 256
+	minSmallPackBytes = 1 << 20
+	maxSmallPackBytes = targetPackBytes / 4
 )
 
 // ReleaseBefore deletes the versions older than oldest, and compacts the rest.
@@ -119,12 +122,13 @@ func (o *object) groupLiveChunks() (map[*pack][]chunk, error) {
 // bounds both the space and the bytes copied per byte freed.
 func selectChunksToCopy(liveChunks map[*pack][]chunk) []chunk {
 	var liveBytes, storedBytes int64
-	smallPackCount := 0
 	for p, chunks := range liveChunks {
-		size := sumChunkSizes(chunks)
-		liveBytes += size
+		liveBytes += sumChunkSizes(chunks)
 		storedBytes += p.dataBytes
-		if size < smallPackBytes {
+	}
+	smallPackBytes, smallPackCount := min(max(liveBytes/smallPackDivisor, minSmallPackBytes), maxSmallPackBytes), 0
+	for _, chunks := range liveChunks {
+		if sumChunkSizes(chunks) < smallPackBytes {
 			smallPackCount++
 		}
 	}

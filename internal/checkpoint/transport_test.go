@@ -22,7 +22,7 @@ func withStallTimeout(timeout time.Duration) func(*TransportConfig) {
 }
 
 func TestChainSendsEachChangedByteOnce(t *testing.T) {
-	const stateBytes = minParallelBytes + targetPackBytes/4 // parallel streams and several packs
+	const stateBytes = maxAlwaysCheckedBytes + 1 // parallel streams and packs
 	origin, first := startCell(t, "origin", nil), startCell(t, "first", nil)
 	second := startCell(t, "second", nil, func(config *TransportConfig) {
 		config.Authorize = func(context.Context, Access) (uint64, error) { return 42, nil }

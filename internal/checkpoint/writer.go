@@ -14,7 +14,10 @@ import (
 
 const (
 	// maxConcurrentSeals bounds the packs being synced and read back at once.
-	maxConcurrentSeals = 4
+	maxConcurrentSeals = 8
+	// The kernel serializes buffered writes to one file, so a large version is
+	// written to largeOpenPackCount packs at once.
+	largeOpenPackCount = 4
 	// A version of at most maxAlwaysCheckedBytes has all its chunks checked when
 	// it is written. A larger one has its new chunks checked, and the chunks that
 	// it shares with older versions only on the first write after a restart,
@@ -29,9 +32,9 @@ type writer struct {
 	isLarge        bool
 	checksExisting bool
 	seals          errgroup.Group
-
-	appendMutex sync.Mutex
-	current     *pack
+	// openPacks holds the unsealed packs that no call is writing to. A nil element
+	// stands for one that has not been created.
+	openPacks chan *pack
 
 	mutex      sync.Mutex
 	added      map[Digest]location
@@ -45,6 +48,13 @@ func (o *object) newWriter(versionBytes int64) *writer {
 	w := &writer{object: o, isLarge: versionBytes > maxAlwaysCheckedBytes, added: map[Digest]location{}}
 	o.updateHealth(func(h *health) { w.checksExisting = !w.isLarge || !h.isChecked })
 	w.seals.SetLimit(maxConcurrentSeals)
+	w.openPacks = make(chan *pack, 1)
+	if w.isLarge {
+		w.openPacks = make(chan *pack, largeOpenPackCount)
+	}
+	for range cap(w.openPacks) {
+		w.openPacks <- nil
+	}
 	return w
 }
 
@@ -94,21 +104,21 @@ func (w *writer) isAdded(digest Digest) bool {
 
 // addChunk stores data, which must match c. It blocks while the disk is behind.
 func (w *writer) addChunk(c chunk, data []byte) error {
-	w.appendMutex.Lock()
-	defer w.appendMutex.Unlock()
+	p := <-w.openPacks
+	defer func() { w.openPacks <- p }()
 	if w.isAdded(c.digest) {
 		return nil
 	}
 	if err := w.object.store.Faults.CheckWrite(); err != nil {
 		return err
 	}
-	if w.current == nil {
+	if p == nil {
 		var err error
-		if w.current, err = w.object.createPack(); err != nil {
+		if p, err = w.object.createPack(); err != nil {
 			return err
 		}
 	}
-	stored, err := w.current.appendChunk(c, data)
+	stored, err := p.appendChunk(c, data)
 	if err != nil {
 		return err
 	}
@@ -120,8 +130,9 @@ func (w *writer) addChunk(c chunk, data []byte) error {
 	}
 	err = w.sealErr
 	w.mutex.Unlock()
-	if w.current.dataBytes >= targetPackBytes {
-		w.startSeal()
+	if p.dataBytes >= targetPackBytes {
+		w.startSeal(p)
+		p = nil
 	}
 	return err
 }
@@ -147,13 +158,18 @@ func (w *writer) waitForChunk(ctx context.Context, digest Digest) (location, err
 	}
 }
 
-// startSeal seals the current pack, if any, in the background.
-func (w *writer) startSeal() {
-	p := w.current
-	if p == nil {
-		return
+// takeOpenPacks passes each unsealed pack to consume, and forgets it.
+func (w *writer) takeOpenPacks(consume func(*pack)) {
+	for range cap(w.openPacks) {
+		if p := <-w.openPacks; p != nil {
+			consume(p)
+		}
+		w.openPacks <- nil
 	}
-	w.current = nil
+}
+
+// startSeal seals a pack in the background.
+func (w *writer) startSeal(p *pack) {
 	w.seals.Go(func() error {
 		w.object.store.Faults.DelaySync()
 		err := p.seal()
@@ -171,7 +187,7 @@ func (w *writer) startSeal() {
 
 // flush verifies every added chunk on the disk, and adds it to the index.
 func (w *writer) flush() error {
-	w.startSeal()
+	w.takeOpenPacks(w.startSeal)
 	return w.seals.Wait()
 }
 
@@ -179,7 +195,7 @@ func (w *writer) flush() error {
 // reported present by hasChunk.
 func (w *writer) commit(r *record) error {
 	o := w.object
-	w.startSeal() // concurrent syncs share one journal commit
+	w.takeOpenPacks(w.startSeal) // concurrent syncs share one journal commit
 	temporaryPath, err := o.writeTemporaryRecord(r)
 	if err != nil {
 		return err
@@ -197,12 +213,9 @@ func (w *writer) commit(r *record) error {
 	return nil
 }
 
-// close discards the unsealed pack. Sealed packs stay, so a retry resumes.
+// close discards the unsealed packs. Sealed packs stay, so a retry resumes.
 func (w *writer) close() {
-	if w.current != nil {
-		os.Remove(w.current.file.Name())
-		w.current = nil
-	}
+	w.takeOpenPacks(func(p *pack) { os.Remove(p.file.Name()) })
 	_ = w.seals.Wait() // flush has reported the error if it matters
 }
 
