@@ -76,16 +76,15 @@ func (d *loadDriver) runTask() {
 // BenchmarkTaskLifecycle measures a decision and its exit, with the ledger's
 // apply and the building of the commands, in the steady state.
 func BenchmarkTaskLifecycle(b *testing.B) {
-	for _, size := range []struct{ cellCount, waitingCount int }{{640, 0}, {4000, 0}, {16_000, 0}, {4000, 1_000_000}} {
+	for _, size := range []struct{ cellCount, waitingCount int }{{640, 0}, {4000, 0}, {16_000, 0}, {4000, 300_000}} {
 		b.Run(fmt.Sprintf("cells=%d/waiting=%d", size.cellCount, size.waitingCount), func(b *testing.B) {
 			d := newLoadDriver(b, size.cellCount)
 			emptyBytes := measureHeap()
-			d.setPolicy(&pb.Policy{AdmissionPaused: size.waitingCount > 0})
 			for range size.waitingCount {
-				d.submitTask(func(spec *pb.Spec) { spec.EarliestStart, spec.Deadline = spec.Deadline+hour, spec.Deadline+2*hour })
+				delay := hour + d.random.Int64N(hour)
+				d.submitTask(func(spec *pb.Spec) { spec.EarliestStart, spec.Deadline = d.now+delay, spec.Deadline+delay })
 				d.planner.TakeChanges()
 			}
-			d.planner.Execute(d.now, &pb.Command{Kind: &pb.Command_SetPolicy{SetPolicy: &pb.Policy{}}})
 			for range 4 * second * d.submitsPerTick {
 				d.runTask()
 			}

@@ -14,15 +14,16 @@ type heapItem struct {
 
 const heapArity = 4
 
-// put inserts the cell or changes its key.
-func (h *cellHeap) put(cell *cellEntry, key int64) {
+// lowerKey inserts the cell, or changes its key if key is less.
+func (h *cellHeap) lowerKey(cell *cellEntry, key int64) {
 	index := int(cell.heapIndex)
 	if index < 0 {
 		index = len(h.items)
 		h.items = append(h.items, heapItem{})
-	} else if h.items[index].key == key {
+	} else if key >= cell.heapKey {
 		return
 	}
+	cell.heapKey = key
 	h.sift(index, heapItem{key, cell})
 }
 

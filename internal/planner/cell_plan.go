@@ -56,7 +56,7 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 	plan.budget.CopyFrom(&cell.Timeline, now)
 	grants := make([]timeline.Grant, 0, 2*cell.TaskCount())
 	for task := range cell.Tasks() {
-		first, isResident := len(grants), task.Cell == cell.Record.Name
+		first, isResident := len(grants), task.Cell == cell.name
 		if isResident {
 			grants = appendGrants(grants, task.Reservation, now)
 		} else {
@@ -320,7 +320,7 @@ func (c *cellPlan) listRevisions(reason umbrav1.ReasonCode) []*ledgerpb.Task {
 }
 
 func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.Task {
-	if h.task.Cell != c.cell.Record.Name {
+	if h.task.Cell != c.cell.name {
 		return withoutMove(h.task)
 	}
 	task := copyTask(h.task)

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -105,7 +107,7 @@ func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 
 // newCellDemand returns the demand of the task's remaining work on cell.
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
-	if ledger.IsStarted(task) && task.Cell == cell.Record.Name {
+	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := newContinuationDemand(now, task)
 		demand.Headroom = cell.cut.getHeadroom(now)
 		return demand
@@ -120,31 +122,34 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
 	}
 	demand.Headroom = cell.cut.getHeadroom(now)
-	if telemetry := cell.Record.Telemetry; cell.ObjectCount() > 0 && 2*task.Spec.Heat < telemetry.GetHeatLimit() {
-		demand.Headroom.Heat += telemetry.GetTransferHeat() / transferHeadroomDivisor
+	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
+		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
 	}
 	return demand
 }
 
 // checkHost returns why cell cannot have an instance of the task, apart from power and heat.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (cause, bool) {
-	spec, agent := task.Spec, cell.Record.Agent
-	isResident := task.Cell == cell.Record.Name
-	freeMemory := agent.GetMemoryBytes() - cell.ReservedMemory - cell.bookedMemory
+	spec, isResident := task.Spec, task.Cell == cell.name
 	switch {
-	case !ledger.IsSchedulable(cell.Record) || spec.Exec != nil && agent.GetExecUnavailable() != "":
+	case !cell.isSchedulable || spec.Exec != nil && cell.Record.Agent.GetExecUnavailable() != "":
 		return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, true
 	case !isResident && cell.TaskCount() >= ledger.MaxTasksPerCell:
 		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}, true
-	case !isResident && spec.MemoryBytes > 0 && agent.GetMemoryBytes() > 0 && spec.MemoryBytes > freeMemory:
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, max(0, freeMemory)}, true
+	case !isResident && spec.MemoryBytes > 0 && spec.MemoryBytes > cell.getFreeMemory():
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, cell.getFreeMemory()}, true
 	case !p.custodian.canStore(task, cell.Cell):
 		return cause{
 			umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE, umbrav1.Resource_RESOURCE_STORAGE,
-			computeReservedBytes(spec), max(0, agent.GetStorageBytes()-cell.ReservedStorage),
+			computeReservedBytes(spec), max(0, cell.Record.Agent.GetStorageBytes()-cell.ReservedStorage),
 		}, true
 	}
 	return cause{}, false
+}
+
+// getFreeMemory returns the unreserved memory, which is unbounded if the agent has declared none.
+func (c *cellEntry) getFreeMemory() int64 {
+	return max(0, cmp.Or(c.Record.Agent.GetMemoryBytes(), Never)-c.ReservedMemory-c.bookedMemory)
 }
 
 // appendGrants appends the parts of segments from now on to profile.
@@ -161,12 +166,22 @@ func appendGrants(profile []timeline.Grant, segments []*ledgerpb.Segment, now in
 
 // toSegments converts a profile to its stored form.
 func toSegments(profile []timeline.Grant) []*ledgerpb.Segment {
-	if len(profile) == 0 {
-		return nil
+	var segments []*ledgerpb.Segment
+	var storage []ledgerpb.Segment
+	if len(profile) == 1 {
+		// The usual profile takes one allocation, and one cache miss to read.
+		block := new(struct {
+			segments [1]*ledgerpb.Segment
+			storage  [1]ledgerpb.Segment
+		})
+		segments, storage = block.segments[:], block.storage[:]
+	} else if len(profile) > 1 {
+		segments, storage = make([]*ledgerpb.Segment, len(profile)), make([]ledgerpb.Segment, len(profile))
 	}
-	segments := make([]*ledgerpb.Segment, len(profile))
 	for index, grant := range profile {
-		segments[index] = &ledgerpb.Segment{Start: grant.Start, End: grant.End, Power: grant.Load.Power, Heat: grant.Load.Heat}
+		segment := &storage[index]
+		segment.Start, segment.End, segment.Power, segment.Heat = grant.Start, grant.End, grant.Load.Power, grant.Load.Heat
+		segments[index] = segment
 	}
 	return segments
 }

@@ -39,7 +39,7 @@ func (p *Planner) visitCells(now int64) {
 			}
 			// The visit's own transactions need no further visit.
 			cell.isChanged = false
-			fleet.visits.put(cell, p.findNextVisitTime(now, cell))
+			fleet.visits.lowerKey(cell, p.findNextVisitTime(now, cell))
 		}
 	}
 	fleet.changed = slices.Delete(fleet.changed, 0, visitedCount)
@@ -51,11 +51,11 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if now >= p.findStalenessTime(cell) {
 		p.fallBackToSafeLimits(now, cell)
 	}
-	if now >= cell.sweptAt+maxVisitDelay {
+	if now >= cell.sweptAt+exitTimeout/2 {
 		cell.sweptAt = now
 		p.failSilentTasks(now, cell)
 	}
-	if !ledger.IsSchedulable(cell.Record) {
+	if !cell.isSchedulable {
 		p.revokeBookings(now, cell)
 		return true
 	}
@@ -65,11 +65,21 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	return p.fillCell(now, cell, tierWithinShare) && p.fillCell(now, cell, tierOverShare)
 }
 
-// findNextVisitTime returns when the cell's free load, headroom or telemetry next changes by itself.
+// findNextVisitTime returns when the cell's limits, headroom or telemetry next
+// change by themselves. The end of a grant counts only if a task could use the
+// load, because an exit usually precedes it.
 func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
-	next := min(now+maxVisitDelay, p.findStalenessTime(cell))
-	if steps := cell.Timeline.Steps(now); len(steps) > 1 {
-		next = min(next, steps[1].Start)
+	if cell.nextLimitAt <= now {
+		cell.nextLimitAt = Never
+		if limits := cell.Record.Limits; len(limits) > 0 && findLimitIndex(limits, now)+1 < len(limits) {
+			cell.nextLimitAt = limits[findLimitIndex(limits, now)+1].Start
+		}
+	}
+	next := min(now+maxVisitDelay, p.findStalenessTime(cell), cell.nextLimitAt)
+	if cell.slowedCount > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
+		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
+			next = min(next, steps[1].Start)
+		}
 	}
 	if expiry := cell.cut.headroomExpiry; expiry > now {
 		next = min(next, expiry)

@@ -12,13 +12,18 @@ import (
 // freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
 const freeWindow = 1_000
 
+// minLargePercent of the requested power must be in large tasks before cells are kept empty for them.
+const minLargePercent = 2
+
 // fleet indexes the cells by free load and by the time of their next visit.
 //
 // Observing a change only marks its cells, which is all that a follower ever
 // does. The leader re-ranks the marked cells before it searches, and visits
 // them in Tick to hand their free load to waiting tasks.
 type fleet struct {
-	cells     map[string]*cellEntry
+	cells map[string]*cellEntry
+	// lastCell saves the map lookup when consecutive changes name one cell.
+	lastCell  *cellEntry
 	all       *pool
 	platforms map[string]*pool
 	// unranked and changed list the cells with isUnranked and isChanged.
@@ -28,6 +33,7 @@ type fleet struct {
 	power int64
 	// liveBySize counts the live tasks by the size class of their power.
 	liveBySize [sizeClassCount]int
+	burst      burst
 	// sampleCount numbers the calls of sampleCells.
 	sampleCount uint64
 }
@@ -51,8 +57,14 @@ type rating struct {
 // cellEntry is a cell with what the planner derives for it.
 type cellEntry struct {
 	*ledger.Cell
+	// name, isSchedulable and validUntil repeat the record, which is rarely in the CPU's cache.
+	// validUntil is Never unless stale telemetry would lower the limits.
+	name                  string
+	validUntil            int64
+	isSchedulable         bool
 	platform              *pool
 	positions             [levelCount]position
+	heapKey               int64
 	heapIndex             int32
 	isUnranked, isChanged bool
 	isRemoved             bool
@@ -63,7 +75,9 @@ type cellEntry struct {
 	criticalPower int64
 	// bookedMemory sums the memory of the tasks that have a reservation and no instance yet.
 	bookedMemory int64
-	connectedAt  int64
+	// nextLimitAt is when the limits next change, if it is in the future.
+	nextLimitAt int64
+	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64
 	// sampledAt is the last call of sampleCells that visited the cell.
@@ -77,6 +91,13 @@ func newFleet() fleet {
 		all:       &pool{byFreeLoad: loadIndex{level: fleetLevel}},
 		platforms: map[string]*pool{},
 	}
+}
+
+func (f *fleet) getCell(name string) *cellEntry {
+	if f.lastCell == nil || f.lastCell.name != name {
+		f.lastCell = f.cells[name]
+	}
+	return f.lastCell
 }
 
 func (f *fleet) getOrAddPlatform(name string) *pool {
@@ -93,7 +114,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	record := cell.Record
 	entry := f.cells[record.Name]
 	if entry == nil {
-		entry = &cellEntry{Cell: cell, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
+		entry = &cellEntry{Cell: cell, name: record.Name, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
 		f.cells[record.Name] = entry
 		f.all.members = append(f.all.members, entry)
 		entry.platform.members = append(entry.platform.members, entry)
@@ -104,6 +125,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if computeRating(record) != computeRating(old) {
 		f.all.isRatingStale, entry.platform.isRatingStale = true, true
 	}
+	entry.isSchedulable, entry.validUntil, entry.nextLimitAt = ledger.IsSchedulable(record), getValidity(record), 0
 	entry.cut.observe(now, old, record)
 	f.markChanged(entry)
 }
@@ -111,7 +133,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 func (f *fleet) removeCell(name string) {
 	entry := f.cells[name]
 	delete(f.cells, name)
-	entry.isRemoved = true
+	entry.isRemoved, entry.isSchedulable, f.lastCell = true, false, nil
 	f.power -= entry.countedPower
 	f.visits.remove(entry)
 	for _, pool := range []*pool{f.all, entry.platform} {
@@ -134,7 +156,7 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign); task.Cell == "" {
 		return
 	}
-	cell := f.cells[task.Cell]
+	cell := f.getCell(task.Cell)
 	f.markChanged(cell)
 	if target := task.Move.GetTarget(); target != "" {
 		f.markChanged(f.cells[target])
@@ -174,7 +196,7 @@ func (f *fleet) rankCells(now int64) {
 func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	f.power -= cell.countedPower
 	cell.countedPower = 0
-	if !ledger.IsSchedulable(cell.Record) {
+	if !cell.isSchedulable {
 		f.all.byFreeLoad.remove(cell)
 		cell.platform.byFreeLoad.remove(cell)
 		return
@@ -206,8 +228,16 @@ func (f *fleet) isLarge(spec *ledgerpb.Spec) bool {
 	return getSizeClass(spec.Power) >= f.getLargeSizeClass()
 }
 
+// hasLargeTasks reports whether large tasks request about minLargePercent or more of the live tasks' power.
 func (f *fleet) hasLargeTasks() bool {
-	return slices.ContainsFunc(f.liveBySize[f.getLargeSizeClass():], func(count int) bool { return count > 0 })
+	largeSizeClass := f.getLargeSizeClass()
+	var total, large int
+	for size, count := range f.liveBySize {
+		if total += count << size; size >= largeSizeClass {
+			large += count << size
+		}
+	}
+	return 100*large > minLargePercent*total
 }
 
 // listPools appends the pools that spec allows to pools.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -199,15 +200,19 @@ func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell
 	return p.commit(transaction)
 }
 
-// findStalenessTime returns when the cell falls back to conservative limits, or
-// Never. A cell that is not connected gets no new work and would not hear of
-// any shedding, so it keeps its limits until it returns.
-func (p *Planner) findStalenessTime(cell *cellEntry) int64 {
-	record := cell.Record
-	if record.TelemetryStale || record.Telemetry.GetValidUntil() == 0 || record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+// getValidity returns when the cell's telemetry becomes stale, or Never. A cell
+// that is not connected gets no new work and would not hear of any shedding, so
+// it keeps its limits until it returns.
+func getValidity(cell *ledgerpb.Cell) int64 {
+	if cell.TelemetryStale || cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
 		return Never
 	}
-	return max(record.Telemetry.ValidUntil, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
+	return cmp.Or(cell.Telemetry.GetValidUntil(), Never)
+}
+
+// findStalenessTime returns when the cell falls back to conservative limits, or Never.
+func (p *Planner) findStalenessTime(cell *cellEntry) int64 {
+	return max(cell.validUntil, max(p.leaderSince, cell.connectedAt)+stalenessGrace)
 }
 
 // fallBackToSafeLimits caps the limits of a cell with stale telemetry at their

@@ -43,6 +43,10 @@ func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
 // run searches preferredCells and then the pools that the task allows.
 func (s *search) run(preferredCells []string) {
 	fleet, spec := &s.planner.fleet, s.task.Spec
+	isUnconstrained := len(preferredCells)+len(spec.Platforms) == 0 && spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL
+	if cell := fleet.continueBurst(s.now); isUnconstrained && cell != nil && s.probe(cell) {
+		return
+	}
 	fleet.rankCells(s.now)
 	for _, name := range preferredCells {
 		cell := fleet.cells[name]
@@ -50,11 +54,14 @@ func (s *search) run(preferredCells []string) {
 			return
 		}
 	}
-	if s.best != nil && s.getProfile()[0].Start == s.demand.Start {
+	if len(preferredCells) > 0 && s.best != nil && s.getProfile()[0].Start == s.demand.Start {
 		return
 	}
 	isForNow := s.demand.LatestStart == s.now
 	fleet.sampleCells(s.now, s.task, probeCount, isForNow, s.probe)
+	if isUnconstrained {
+		fleet.burst = burst{cell: s.best, time: s.now}
+	}
 }
 
 // probe tries the cell, and reports whether no other can be better.
@@ -96,11 +103,11 @@ func (s *search) getProfile() []timeline.Grant { return s.planner.scratch.best }
 
 // getBudget returns the cell's timeline without the task's own reservation. It is valid until the next call.
 func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *timeline.Timeline {
-	if task.Cell != cell.Record.Name && task.Move == nil {
+	if task.Cell != cell.name && task.Move == nil {
 		return &cell.Timeline
 	}
 	p.scratch.budget.CopyFrom(&cell.Timeline, now)
-	ledger.AddReservations(&p.scratch.budget, task, cell.Record.Name, -1)
+	ledger.AddReservations(&p.scratch.budget, task, cell.name, -1)
 	return &p.scratch.budget
 }
 
@@ -146,7 +153,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 		replaceProfile(now, task, profile)
 		return
 	}
-	task.Cell, task.Reservation = cell.Record.Name, toSegments(profile)
+	task.Cell, task.Reservation = cell.name, toSegments(profile)
 	task.CheckpointInterval = p.custodian.chooseCheckpointInterval(task.Spec, cell.Cell)
 	if profile[0].Start <= now+startLead {
 		p.startInstance(now, task, cell)

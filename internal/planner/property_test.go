@@ -152,7 +152,10 @@ func TestLoadIndexAndCellHeapMatchLinearScan(t *testing.T) {
 		} else {
 			keys[cell] = random.Int64N(1 << random.IntN(30))
 			index.put(cell, keys[cell])
-			heap.put(cell, keys[cell])
+			heap.remove(cell)
+			heap.lowerKey(cell, keys[cell]+random.Int64N(1<<20))
+			heap.lowerKey(cell, keys[cell])
+			heap.lowerKey(cell, keys[cell]+1)
 		}
 		from := random.IntN(bucketCount)
 		next, previous, least := bucketCount, -1, int64(Never)

@@ -34,8 +34,8 @@ const (
 // waitQueues holds a pool's waiters by tier, size class and heat class, so that
 // a search for a waiter that fits a given free load skips the larger ones unseen.
 type waitQueues struct {
-	byClass [tierOverQuota][sizeClassCount][heatClassCount]*btree.BTreeG[queueItem]
 	counts  [tierOverQuota]int
+	byClass [tierOverQuota][sizeClassCount][heatClassCount]*btree.BTreeG[queueItem]
 }
 
 // queueItem orders waiters by key, and then by age.
@@ -76,6 +76,8 @@ func computeRank(task *ledgerpb.Task) int64 {
 	}
 	return computeLatestStart(task)
 }
+
+func (q *waitQueues) hasWaiters() bool { return q.counts != [tierOverQuota]int{} }
 
 func (q *waitQueues) add(level tier, item queueItem) {
 	spec := item.waiter.task.Spec

@@ -107,7 +107,7 @@ func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
 		return
 	}
 	for _, old := range slices.Collect(cell.Tasks()) {
-		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && now >= old.Spec.Deadline+exitTimeout {
+		if ledger.IsStarted(old) && old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
 			task := copyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
 			finishTask(now, task, ledgerpb.Status_STATUS_FAILED)

@@ -70,6 +70,6 @@ func TestLateExitIsCreditedAtItsOwnTime(t *testing.T) {
 	s.execute(newExitCommand(task, &pb.ExitReport{ExitedAt: task.StartedAt + 10*second}))
 	s.expectStatus("late", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "finish time", s.tasks["late"].FinishedAt, task.StartedAt+10*second)
-	s.advance(exitTimeout)
+	s.advance(exitTimeout * 3 / 2)
 	s.expectStatus("silent", pb.Status_STATUS_FAILED)
 }

@@ -153,7 +153,7 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit for
 	var best *cellPlan
 	attemptCount, minLoad, start := 0, getMinLoad(task.Spec), max(now, task.Spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		if cell.Record.Name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
+		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
 			return false
 		}
 		if _, isBlocked := p.checkHost(task, cell); isBlocked {

@@ -12,6 +12,28 @@ const (
 	maxPackedTasks = 128
 )
 
+// In a fleet of minBurstCellCount cells or more, a cell is rarely in the CPU's
+// cache. Up to maxBurstLength tasks of one millisecond then share a cell.
+const (
+	minBurstCellCount = 1024
+	maxBurstLength    = 16
+)
+
+// burst is the cell that the last sample chose for a task without constraints.
+type burst struct {
+	cell   *cellEntry
+	time   int64
+	length int
+}
+
+// continueBurst returns the cell to try first for an unconstrained task, or nil.
+func (f *fleet) continueBurst(now int64) *cellEntry {
+	if f.burst.length++; f.burst.time != now || f.burst.length >= maxBurstLength || len(f.all.members) < minBurstCellCount {
+		return nil
+	}
+	return f.burst.cell
+}
+
 // sampler chooses the cells that a search tries, so that the cost of a search
 // does not depend on the size of the fleet. In order, it yields:
 //

@@ -44,21 +44,48 @@ type Limit struct {
 
 // Timeline is a step function with no two equal adjacent steps. It is exact
 // from the start of its first step, and ignores changes before that time.
+//
+// Most changes concern the near future, and must not cost more when distant
+// reservations exist. So the steps lie inside a larger buffer, where an
+// insertion or deletion shifts only the shorter side, and the search for an
+// overcommit is skipped unless a change has caused one.
 type Timeline struct {
-	steps []Step
+	// steps is buffer[offset:offset+len(steps)].
+	steps, buffer []Step
+	offset        int
+	// mayBeOvercommitted is false only if no step is overcommitted.
+	mayBeOvercommitted bool
 }
 
 // New returns a timeline with zero limits and no reservations.
-func New() Timeline { return Timeline{steps: []Step{{}}} }
+func New() Timeline {
+	var t Timeline
+	t.store([]Step{{}})
+	return t
+}
+
+// store makes t hold a copy of steps, which may be its own, with room at both ends.
+func (t *Timeline) store(steps []Step) {
+	if size := len(steps) + len(steps)/4 + 4; len(t.buffer) < size {
+		t.buffer = make([]Step, size+len(steps)/4)
+	}
+	t.offset = (len(t.buffer) - len(steps)) / 2
+	t.steps = t.buffer[t.offset : t.offset+len(steps)]
+	copy(t.steps, steps)
+}
 
 // CopyFrom makes t a copy of other from the time from on, reusing the storage of t.
 func (t *Timeline) CopyFrom(other *Timeline, from int64) {
-	t.steps = append(t.steps[:0], other.Steps(from)...)
-	t.steps[0].Start = max(t.steps[0].Start, from)
+	t.store(other.Steps(from))
+	t.steps[0].Start, t.mayBeOvercommitted = max(t.steps[0].Start, from), other.mayBeOvercommitted
 }
 
 // Clone returns an independent copy.
-func (t *Timeline) Clone() Timeline { return Timeline{steps: slices.Clone(t.steps)} }
+func (t *Timeline) Clone() Timeline {
+	var clone Timeline
+	clone.CopyFrom(t, t.steps[0].Start)
+	return clone
+}
 
 // Steps returns the steps from the one that contains the time from. The slice
 // is read-only, and valid until the timeline changes.
@@ -76,7 +103,10 @@ func (t *Timeline) Add(start, end int64, load Load) {
 	first := t.splitAt(start)
 	last := t.splitAt(end)
 	for index := first; index < last; index++ {
-		t.steps[index].Reserved = t.steps[index].Reserved.Plus(load)
+		step := &t.steps[index]
+		if step.Reserved = step.Reserved.Plus(load); !step.Reserved.FitsIn(step.Limit) {
+			t.mayBeOvercommitted = true
+		}
 	}
 	t.mergeWithPrevious(last)
 	t.mergeWithPrevious(first)
@@ -112,15 +142,23 @@ func (t *Timeline) SetLimits(limits []Limit) {
 			start = min(start, limits[1].Start)
 		}
 	}
-	t.steps = merged
+	t.store(merged)
+	t.mayBeOvercommitted = true
 }
 
 // Trim discards the steps that end at or before now.
-func (t *Timeline) Trim(now int64) { t.steps = slices.Delete(t.steps, 0, t.findStep(now)) }
+func (t *Timeline) Trim(now int64) {
+	count := t.findStep(now)
+	t.steps, t.offset = t.steps[count:], t.offset+count
+	_, t.mayBeOvercommitted = t.FindOvercommit(now)
+}
 
 // FindOvercommit returns the first step that contains or follows the time
 // from and whose reservations exceed its limit.
 func (t *Timeline) FindOvercommit(from int64) (Step, bool) {
+	if !t.mayBeOvercommitted {
+		return Step{}, false
+	}
 	for _, step := range t.Steps(from) {
 		if !step.Reserved.FitsIn(step.Limit) {
 			return step, true
@@ -144,7 +182,12 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 
 // findStep returns the index of the step that contains time, or 0 for an earlier time.
 func (t *Timeline) findStep(time int64) int {
-	low, high := 0, len(t.steps)
+	// Galloping from the front touches few cache lines for a time in the near future.
+	low, high := 0, 1
+	for high < len(t.steps) && t.steps[high].Start <= time {
+		low, high = high, 2*high+1
+	}
+	high = min(high, len(t.steps))
 	for high-low > 1 {
 		middle := (low + high) / 2
 		if t.steps[middle].Start <= time {
@@ -164,12 +207,34 @@ func (t *Timeline) splitAt(time int64) int {
 		return index
 	}
 	step.Start = time
-	t.steps = slices.Insert(t.steps, index+1, step)
+	t.insertStep(index+1, step)
 	return index + 1
 }
 
+func (t *Timeline) insertStep(index int, step Step) {
+	count := len(t.steps)
+	isNearFront := index < count/2
+	if isNearFront && t.offset == 0 || !isNearFront && t.offset+count == len(t.buffer) {
+		t.store(t.steps)
+	}
+	if isNearFront {
+		t.offset--
+		t.steps = t.buffer[t.offset : t.offset+count+1]
+		copy(t.steps, t.steps[1:index+1])
+	} else {
+		t.steps = t.steps[:count+1]
+		copy(t.steps[index+1:], t.steps[index:])
+	}
+	t.steps[index] = step
+}
+
 func (t *Timeline) mergeWithPrevious(index int) {
-	if index > 0 && haveEqualLoads(t.steps[index-1], t.steps[index]) {
+	switch {
+	case index == 0 || !haveEqualLoads(t.steps[index-1], t.steps[index]):
+	case index < len(t.steps)/2:
+		copy(t.steps[1:], t.steps[:index])
+		t.steps, t.offset = t.steps[1:], t.offset+1
+	default:
 		t.steps = slices.Delete(t.steps, index, index+1)
 	}
 }
