@@ -148,10 +148,13 @@ func TestAuthorityRotationWaitsForEveryNode(t *testing.T) {
 	}
 }
 
-func TestDataDirectoryAdmitsOneServer(t *testing.T) {
+func TestDataDirectoryIsPrivateToOneServer(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, provision.Options{})
 	if _, err := Start(c.nodes["s0"].config); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("error = %v, expected that the data directory is in use", err)
+	}
+	if mode := requireValue(os.Stat(c.nodes["s0"].config.DataDirectory)).Mode().Perm(); mode != 0o700 {
+		t.Errorf("mode = %v, expected 0700", mode)
 	}
 }

@@ -137,13 +137,17 @@ func waitForState(t *testing.T, tenant *client.Client, requestID string, expecte
 
 const stateRunning = umbrav1.TaskState_TASK_STATE_RUNNING
 
+func newMonitor(t *testing.T, c *clustertest.Cluster) testCaller {
+	httpClient := newHTTPClient(t, requireValue(c.Config.LoadTLS()), true, true)
+	return testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: requireValue(client.ParseEndpoint(c.Config.Endpoints[0]))}
+}
+
 // startShardedFleet starts two shards, each with one platform of one cell that offers 1,700 W of heat.
 func startShardedFleet(t *testing.T) *clustertest.Cluster {
 	shape := devcluster.NewShape(2, 1)
 	shape.ServerCount, shape.ShardCount = 1, 2
 	c := clustertest.Start(t, shape)
-	httpClient := newHTTPClient(t, requireValue(c.Config.LoadTLS()), true, true)
-	monitor := testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: requireValue(client.ParseEndpoint(c.Config.Endpoints[0]))}
+	monitor := newMonitor(t, c)
 	clustertest.WaitUntil(t, "the server has probed both shards", func() bool {
 		return len(regexp.MustCompile(`umbra_server_shard_available{.*} 1`).FindAllString(monitor.readMetrics(t.Context()), -1)) == 2
 	})

@@ -182,7 +182,8 @@ func open(config Config) (*Server, error) {
 }
 
 func lockDataDirectory(path string) (io.Closer, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	// Shard 0 stores the keys that sign certificates and tokens.
+	if err := cmp.Or(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700)); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))
