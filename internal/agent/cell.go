@@ -35,13 +35,13 @@ type cell struct {
 	timerAt    int64
 	timerIndex int
 
-	mutex       sync.Mutex
-	core        *core.Cell
-	isClosed    bool
-	receiveRate int64
-	isYielding  bool
-	cancels     map[*core.Operation]context.CancelFunc
-	workspaces  map[uint64]*workspace
+	mutex      sync.Mutex
+	core       *core.Cell
+	isClosed   bool
+	draw       core.Draw
+	isYielding bool
+	cancels    map[*core.Operation]context.CancelFunc
+	workspaces map[uint64]*workspace
 	// advanced, if not nil, is closed by the next advance.
 	advanced chan struct{}
 }
@@ -135,7 +135,6 @@ func (c *cell) close() {
 }
 
 func (c *cell) setReading(reading core.Reading) {
-	c.sendLimiter.SetRate(float64(reading.LinkRate))
 	c.update(func(int64) { c.core.SetReading(reading) })
 }
 
@@ -180,10 +179,13 @@ func (c *cell) SetPowerShare(taskID uint64, share float64) {
 }
 
 func (c *cell) SetDraw(draw core.Draw) {
-	if draw.ReceiveRate != c.receiveRate {
-		c.receiveRate = draw.ReceiveRate
+	if draw.ReceiveRate != c.draw.ReceiveRate {
 		c.receiveLimiter.SetRate(float64(draw.ReceiveRate))
 	}
+	if draw.SendRate != c.draw.SendRate {
+		c.sendLimiter.SetRate(float64(draw.SendRate))
+	}
+	c.draw = draw
 	c.agent.sensor.queueDraw(c, draw)
 }
 

@@ -7,9 +7,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// Periodic checkpoints are admitted by their mean rate, which is the dirty part
-// of the state divided by the interval. A chain crosses one backplane for each
-// replica, so the rate is charged once to the platform of each.
+// Periodic checkpoints are admitted by their mean rate over the job's duration:
+// the whole state once, and its dirty part at each later checkpoint. A chain
+// crosses one backplane for each replica, so the rate is charged once to the
+// platform of each. A job whose share cannot carry even the first copy gets an
+// interval beyond its end, which leaves the link to jobs that save more work per byte.
 //
 // A new job may take 2/(n + shareDamping) of what is free in the shared pool,
 // where n counts the charges already there. A lone job thus gets what it asks
@@ -19,6 +21,8 @@ const (
 	sharedPoolPercent     = 75
 	guaranteedPoolPercent = 15
 	shareDamping          = 8
+	// The first copy may cost firstCopyFactor shares, since deltas are worth nothing without it.
+	firstCopyFactor = 4
 )
 
 // Checkpoint intervals, in milliseconds, for a task that requests none: a
@@ -55,11 +59,11 @@ type bandwidthCharge struct {
 func (c *custodian) updateBandwidthCharge(id uint64) {
 	c.countCharge(c.bandwidthCharges[id], -1)
 	task, object := c.state.Task(id), c.state.Object(id)
-	if !ledger.IsStarted(task) || object == nil || task.CheckpointInterval == 0 {
+	if !ledger.IsStarted(task) || object == nil || computePeriodicRate(task.Spec, task.CheckpointInterval) == 0 {
 		delete(c.bandwidthCharges, id)
 		return
 	}
-	charge := bandwidthCharge{bytesPerSecond: computeDirtyBytes(task.Spec) * 1000 / task.CheckpointInterval}
+	charge := bandwidthCharge{bytesPerSecond: computePeriodicRate(task.Spec, task.CheckpointInterval)}
 	for _, replica := range object.Replicas {
 		if !replica.Retiring {
 			charge.platforms = append(charge.platforms, c.findPlatformOf(replica.Cell))
@@ -81,13 +85,22 @@ func computeDirtyBytes(spec *ledgerpb.Spec) int64 {
 	return spec.StateBytes / 1000 * spec.DirtyMillionths / 1000
 }
 
+// computePeriodicRate returns the mean bytes per second of a job's periodic
+// checkpoints. The first is taken after at least half an interval.
+func computePeriodicRate(spec *ledgerpb.Spec, interval int64) int64 {
+	if interval == 0 || interval >= 2*spec.Duration {
+		return 0
+	}
+	deltaCount := max(0, float64(spec.Duration)/float64(interval)-1)
+	return int64((float64(spec.StateBytes) + deltaCount*float64(computeDirtyBytes(spec))) * 1000 / float64(spec.Duration))
+}
+
 // chooseCheckpointInterval returns the shortest interval, not below the
 // requested one, that the backplanes can afford for a job on cell.
 func (c *custodian) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
 	interval := cmp.Or(spec.CheckpointInterval,
 		min(max(spec.Duration/20, minDefaultCheckpointInterval), maxDefaultCheckpointInterval))
-	dirtyBytes := computeDirtyBytes(spec)
-	if dirtyBytes == 0 {
+	if spec.StateBytes == 0 {
 		return interval
 	}
 	platform := c.platforms.find(cell.Record.Platform)
@@ -102,7 +115,11 @@ func (c *custodian) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.C
 	}
 	platformPower := max(spec.Power, cell.Record.Telemetry.GetRatedPower()*int64(len(platform.cells)))
 	guaranteedRate := backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
-	return max(interval, dirtyBytes*1000/max(rate, guaranteedRate, 1))
+	if spec.StateBytes*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
+		return max(interval, 2*spec.Duration)
+	}
+	// A single checkpoint is best taken half way.
+	return max(interval, min(spec.Duration/2, computeDirtyBytes(spec)*1000/max(rate, guaranteedRate, 1)))
 }
 
 // estimateTransferTime returns the milliseconds that byteCount takes on the named cell's backplane.

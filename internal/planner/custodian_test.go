@@ -361,7 +361,7 @@ func TestPeriodicTrafficStaysWithinBackplane(t *testing.T) {
 		if index == 0 && task.CheckpointInterval != 5*second {
 			t.Errorf("first job's interval = %d ms, expected the requested one", task.CheckpointInterval)
 		}
-		bytesPerSecond += 2e6 * second / task.CheckpointInterval
+		bytesPerSecond += (20e6 + 2e6*(hour/task.CheckpointInterval-1)) * second / hour
 	}
 	if bytesPerSecond > 12.5e6*0.9 || bytesPerSecond < 12.5e6/2 {
 		t.Errorf("periodic traffic = %d B/s, expected 50%% to 90%% of 12,500,000", bytesPerSecond)
@@ -503,5 +503,18 @@ func TestEvacuationSpreadsMovesAndPostponesRepairs(t *testing.T) {
 	}
 	if count := d.state.Cell("p0-c0").ObjectCount(); count != 0 {
 		t.Errorf("copies left on the source = %d, expected 0", count)
+	}
+}
+
+func TestJobWhoseFirstCopyIsUnaffordableGetsNoPeriodicCheckpoint(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	for stateBytes, isAffordable := range map[int64]bool{20e9: true, 40e9: false} {
+		id := d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes, spec.CheckpointInterval = stateBytes, minute })
+		task := d.state.Task(id)
+		if (task.CheckpointInterval <= hour/2) != isAffordable || task.Decision.Outcome != umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES {
+			t.Errorf("interval for %d bytes = %d ms with %v, expected a listed change, and a checkpoint within the job's hour = %v",
+				stateBytes, task.CheckpointInterval, task.Decision.Outcome, isAffordable)
+		}
+		d.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}}, pb.Refusal_REFUSAL_NONE)
 	}
 }

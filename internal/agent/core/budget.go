@@ -119,7 +119,10 @@ func (c *Cell) enforceLimits() {
 		}
 		c.applyGrants(jobs, grants)
 	}
-	draw := Draw{Power: b.granted.power, Heat: b.granted.heat, ReceiveRate: c.computeReceiveRate(b.reading.Heat-jobHeat, recentHeat)}
+	draw := Draw{
+		Power: b.granted.power, Heat: b.granted.heat,
+		ReceiveRate: c.computeReceiveRate(b.reading.Heat-jobHeat, recentHeat), SendRate: c.computeSendRate(),
+	}
 	if draw != b.draw {
 		b.draw = draw
 		c.effects.SetDraw(draw)

@@ -65,8 +65,9 @@ type Cell struct {
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
 	visitedJobs []*job
-	// queuedMoveCount counts the moves that are not admitted to the link.
-	queuedMoveCount int
+	// moveCount counts the moves from this cell. queuedMoveCount of them are not
+	// admitted to the link, and pinnedMoveCount stay on the platform.
+	moveCount, queuedMoveCount, pinnedMoveCount int
 
 	budget    budget
 	store     store

@@ -33,6 +33,8 @@ type Draw struct {
 	Power, Heat int64
 	// ReceiveRate is the rate, in bytes per second, whose heat fits beside the jobs.
 	ReceiveRate int64
+	// SendRate is the rate at which sending fills the backplane.
+	SendRate int64
 }
 
 // OperationKind names a type of slow work.

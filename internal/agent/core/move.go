@@ -64,15 +64,35 @@ func (c *Cell) followMove(j *job) {
 	}
 	if j.move == nil && attempt != 0 && j.phase == phaseRunning {
 		j.move = &move{attempt: attempt}
-		c.queuedMoveCount++
+		c.countMove(j, 1)
 	}
 }
 
 func (c *Cell) dropMove(j *job) {
-	if j.move != nil && !j.move.isAdmitted {
-		c.queuedMoveCount--
+	if j.move != nil {
+		c.countMove(j, -1)
+		j.move = nil
 	}
-	j.move = nil
+}
+
+func (c *Cell) countMove(j *job, delta int) {
+	c.moveCount += delta
+	if !j.move.isAdmitted {
+		c.queuedMoveCount += delta
+	}
+	if len(j.origin.Spec.Platforms) == 1 {
+		c.pinnedMoveCount += delta
+	}
+}
+
+// computeSendRate keeps the queue in the send limiter, which knows the order of
+// the transfers, and out of the backplane, where a handoff would wait behind
+// pre-copies. The chain of a pinned job crosses this backplane twice.
+func (c *Cell) computeSendRate() int64 {
+	if c.moveCount > 0 && c.moveCount == c.pinnedMoveCount {
+		return c.budget.reading.LinkRate / 2
+	}
+	return c.budget.reading.LinkRate
 }
 
 // admitMoves starts queued moves while the link has room.

@@ -15,7 +15,7 @@ type Summary struct {
 
 // Summarize returns the cell's present state.
 func (c *Cell) Summarize() Summary {
-	summary := Summary{IsSynchronized: c.isSynchronized, Reading: c.budget.reading, Draw: c.budget.draw, ObjectCount: len(c.store.objects)}
+	summary := Summary{IsSynchronized: c.isSynchronized, Reading: c.budget.reading, Draw: c.budget.draw, MoveCount: c.moveCount, ObjectCount: len(c.store.objects)}
 	for _, j := range c.jobs.all {
 		switch j.phase {
 		case phaseStarting, phaseRunning:
@@ -25,9 +25,6 @@ func (c *Cell) Summarize() Summary {
 		}
 		if j.granted != j.demand {
 			summary.ShedCount++
-		}
-		if j.move != nil {
-			summary.MoveCount++
 		}
 	}
 	return summary
