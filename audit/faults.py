@@ -1,0 +1,239 @@
+"""Fault sequences. Each stays within the conditions of docs/guarantees.md, and ends with every process running."""
+
+import random
+import signal
+import time
+from collections.abc import Callable
+
+from api import OPERATOR, CallError, Client, Json
+from cluster import Cluster, wait_until
+
+RECOVERY_TIMEOUT_SECONDS = 45
+
+
+class Injector:
+    """Plays the methods named inject_*, and records them."""
+
+    def __init__(self, cluster: Cluster, client: Client, seed: int) -> None:
+        self.cluster, self.client, self.random = cluster, client, random.Random(seed)
+        self.platforms = sorted({name.rsplit("-", 1)[0] for name in cluster.agents})
+
+    def play_fault(self, name: str) -> bool:
+        """Reports whether the cluster recovered from the fault."""
+        start = time.time()
+        inject: Callable[[], None] = getattr(self, f"inject_{name}")
+        inject()
+        is_recovered = wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+        exited = self.cluster.list_exited()
+        self.client.recorder.record_event("fault", name=name, start=start, is_recovered=is_recovered, exited=exited)
+        return is_recovered and not exited
+
+    def get_shards(self) -> list[Json]:
+        return list(self.client.call_with_retries(OPERATOR, "ClusterService/GetCluster", {})["shards"])
+
+    def is_healthy(self) -> bool:
+        try:
+            cells = self.client.call_once(OPERATOR, "FleetService/ListCells", {})["cells"]
+            is_converged = all(shard.get("converged") for shard in self.get_shards())
+        except CallError:
+            return False
+        return is_converged and all(cell["state"] == "CELL_STATE_READY" for cell in cells)
+
+    def choose_minority(self) -> list[str]:
+        """Returns the leader of a random shard, and as many other servers as the quorum can spare."""
+        shard = self.random.choice(self.get_shards())
+        leader = shard.get("leader") or self.cluster.servers[0]
+        followers = [replica["server"] for replica in shard["replicas"] if replica["server"] != leader]
+        smallest_count = min(len(shard["replicas"]) for shard in self.get_shards())
+        return [leader, *self.random.sample(followers, (smallest_count - 1) // 2 - 1)]
+
+    def choose_agents(self, count: int) -> list[str]:
+        return self.random.sample(self.cluster.agents, count)
+
+    def run_command(self, *arguments: str) -> None:
+        start, result = time.time(), self.cluster.run_command(*arguments)
+        self.client.recorder.record_event(
+            "command", start=start, arguments=arguments, exit_code=result.returncode, stderr=result.stderr[-500:]
+        )
+
+    def set_limit(self, platforms: list[str], factor: float) -> None:
+        self.run_command("limit", "set", "--target", ",".join(platforms), "--power-factor", str(factor))
+        self.client.recorder.record_event("limit", platforms=platforms, factor=factor)
+
+    def record_outage(self, start: float) -> None:
+        """Records that some shard has had no quorum, or no telemetry, from start until now."""
+        self.client.recorder.record_event("outage", start=start)
+
+    def restart_processes(self, names: list[str], delay: float, number: signal.Signals = signal.SIGKILL) -> None:
+        self.cluster.kill_processes(names, number)
+        time.sleep(delay)
+        self.cluster.start_processes(names)
+
+    def pause_processes(self, names: list[str], duration: float) -> None:
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        time.sleep(duration)
+        self.cluster.send_signal(names, signal.SIGCONT)
+
+    def replace_data(self, names: list[str], replace: Callable[[str], None]) -> None:
+        """Saves the data of the processes, lets them run on, and restarts them after calling replace on each."""
+        for name in names:
+            self.cluster.save_data(name)
+        time.sleep(3)
+        self.cluster.kill_processes(names)
+        for name in names:
+            replace(name)
+        self.cluster.start_processes(names)
+
+    def corrupt_files(self, name: str, pattern: str) -> None:
+        for path in self.cluster.get_data_directory(name).rglob(pattern):
+            if size := path.stat().st_size:
+                with path.open("r+b") as file:
+                    file.seek(self.random.randrange(min(size, 20_000)))
+                    file.write(b"corrupt")
+
+    def inject_kill_servers(self) -> None:
+        self.restart_processes(self.choose_minority(), 3)
+
+    def inject_pause_servers(self) -> None:
+        self.pause_processes(self.choose_minority(), 6)
+
+    def inject_roll_back_servers(self) -> None:
+        self.replace_data(self.choose_minority(), self.cluster.roll_back_data)
+
+    def inject_roll_back_half_of_server(self) -> None:
+        pattern = self.random.choice(["shard-*/log", "shard-*/store"])
+        self.replace_data(self.choose_minority(), lambda name: self.cluster.roll_back_data(name, pattern))
+
+    def inject_wipe_half_of_server(self) -> None:
+        pattern = self.random.choice(["shard-*/log", "shard-*/store"])
+        self.replace_data(self.choose_minority(), lambda name: self.cluster.wipe_data(name, pattern))
+
+    def inject_corrupt_server(self) -> None:
+        pattern = self.random.choice(["*.wal", "*.sst", "MANIFEST-*"])
+        self.replace_data(self.choose_minority(), lambda name: self.corrupt_files(name, pattern))
+
+    def inject_wipe_every_server_in_turn(self) -> None:
+        """Trusts check-restart alone to say when the next disk may go."""
+        for name in self.cluster.servers:
+            wait_until(lambda: self.cluster.run_command("cluster", "check-restart", name).returncode == 0, 30)  # noqa: B023
+            self.cluster.kill_processes([name])
+            self.cluster.wipe_data(name)
+            self.cluster.start_processes([name])
+
+    def inject_kill_everything(self) -> None:
+        """The leader returns first, rolled back, and one cell returns empty."""
+        leader, agent, names = self.choose_minority()[0], self.choose_agents(1)[0], list(self.cluster.processes)
+        self.cluster.save_data(leader)
+        time.sleep(2)
+        start = time.time()
+        self.cluster.kill_processes(names)
+        self.cluster.roll_back_data(leader)
+        self.cluster.wipe_data(agent)
+        self.cluster.start_processes([leader])
+        time.sleep(1)
+        self.cluster.start_processes([name for name in names if name != leader])
+        self.record_outage(start)
+
+    def inject_pause_everything(self) -> None:
+        start = time.time()
+        self.pause_processes(list(self.cluster.processes), 10)
+        self.record_outage(start)
+
+    def inject_cut_without_quorum(self) -> None:
+        start = time.time()
+        self.cluster.kill_processes(self.cluster.servers[1:])
+        self.set_limit(self.platforms, 0.4)
+        time.sleep(9)
+        self.cluster.start_processes(self.cluster.servers[1:])
+        self.record_outage(start)
+        time.sleep(7)
+        self.set_limit(self.platforms, 1)
+
+    def inject_cut_during_failover(self) -> None:
+        names = self.choose_minority()
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        self.set_limit(self.platforms, self.random.choice([0.05, 0.3, 0.65]))
+        self.pause_processes(names, 7)
+        self.set_limit(self.platforms, 1)
+
+    def inject_transfer_leadership(self) -> None:
+        for _ in range(5):
+            self.run_command(
+                "cluster", "transfer-leadership", "--shard", str(self.random.randrange(len(self.get_shards())))
+            )
+            time.sleep(0.5)
+
+    def inject_terminate_processes(self) -> None:
+        self.restart_processes([*self.choose_minority(), *self.choose_agents(3)], 1, signal.SIGTERM)
+
+    def inject_restart_simulator(self) -> None:
+        start = time.time()
+        self.restart_processes(["simulator"], 5)
+        self.record_outage(start)
+
+    def inject_kill_agents(self) -> None:
+        self.restart_processes(self.choose_agents(3), self.random.choice([0, 4, 11]))
+
+    def inject_kill_every_agent_repeatedly(self) -> None:
+        for _ in range(3):
+            self.restart_processes(self.cluster.agents, 0)
+            time.sleep(self.random.uniform(0.3, 2))
+
+    def inject_pause_agents_until_fenced(self) -> None:
+        self.pause_processes(self.choose_agents(2), 12)
+
+    def inject_pause_platform(self) -> None:
+        platform = self.random.choice(self.platforms)
+        self.pause_processes([name for name in self.cluster.agents if name.startswith(platform + "-")], 12)
+
+    def inject_wipe_agents(self) -> None:
+        self.replace_data(self.choose_agents(2), self.cluster.wipe_data)
+        time.sleep(5)
+
+    def inject_roll_back_agents(self) -> None:
+        self.replace_data(self.choose_agents(2), self.cluster.roll_back_data)
+        time.sleep(5)
+
+    def inject_corrupt_then_drain_agent(self) -> None:
+        """Damage stays hidden until a scrub, so the drain and the wipe keep it from adding up with later faults."""
+        name = self.choose_agents(1)[0]
+        self.replace_data([name], lambda name: self.corrupt_files(name, self.random.choice(["*.pack", "*.version"])))
+        self.drain_and_wipe([name])
+
+    def drain_and_wipe(self, names: list[str]) -> None:
+        for name in names:
+            self.run_command("cell", "drain", name, "--wait")
+        self.cluster.kill_processes(names)
+        for name in names:
+            self.cluster.wipe_data(name)
+        self.cluster.start_processes(names)
+        for name in names:
+            self.run_command("cell", "restore", name)
+
+    def inject_drain_and_wipe_three_agents(self) -> None:
+        """Trusts drain --wait alone to say that no needed copy is left."""
+        self.drain_and_wipe([f"{self.random.choice(self.platforms)}-c{index}" for index in range(3)])
+
+    def inject_kill_during_drain(self) -> None:
+        for _ in range(4):
+            source, other = self.choose_agents(2)
+            victims = self.random.choice([[source], [other], self.choose_minority()])
+            self.run_command("cell", "drain", source)
+            time.sleep(self.random.uniform(0, 0.1))
+            self.restart_processes(victims, 0.5)
+            self.run_command("cell", "restore", source)
+            wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+
+    def inject_abort_drains(self) -> None:
+        for name in self.random.choices(self.cluster.agents, k=20):
+            self.client.call_with_retries(OPERATOR, "FleetService/DrainCell", {"cell": name})
+            time.sleep(self.random.uniform(0, 0.3))
+            self.client.call_with_retries(OPERATOR, "FleetService/RestoreCell", {"cell": name})
+
+    def inject_pause_admission(self) -> None:
+        self.run_command("cluster", "pause")
+        self.restart_processes([*self.choose_minority(), *self.choose_agents(1)], 5)
+        self.run_command("cluster", "resume")
+
+
+FAULT_NAMES = [name.removeprefix("inject_") for name in vars(Injector) if name.startswith("inject_")]

@@ -1,0 +1,82 @@
+"""A recorded run, indexed for the checks."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from datetime import datetime
+
+from api import Json
+
+Key = tuple[str, str]  # tenant and request ID
+
+APPROVAL_THRESHOLD_WATTS = 600
+NOMINAL_POWER_WATTS = 2000
+# The time within which the ledger must follow a limit, or catch up after an outage.
+GRACE_SECONDS = 5
+FINAL_STATES = {f"TASK_STATE_{name}" for name in ("SUCCEEDED", "FAILED", "CANCELLED", "REJECTED")}
+
+
+def is_finished(task: Json) -> bool:
+    return task["state"] in FINAL_STATES
+
+
+def parse_time(text: str) -> float:
+    return datetime.fromisoformat(text).timestamp()
+
+
+def get_key(task: Json) -> Key:
+    return task["tenant"], task["requestId"]
+
+
+def get_number(message: Json, field: str) -> int:
+    """Returns an integer field, which the JSON mapping omits if zero and quotes if 64-bit."""
+    return int(message.get(field, 0))
+
+
+@dataclass
+class Observation:
+    """A task as a client saw it between start and end. A watch event has no start; not_found has no task."""
+
+    start: float | None
+    end: float
+    task: Json | None
+
+
+class History:
+    def __init__(self, events: list[Json]) -> None:
+        self.events: dict[str, list[Json]] = defaultdict(list)
+        for event in events:
+            self.events[event["kind"]].append(event)
+        self.final_tasks = {get_key(event["task"]): event["task"] for event in self.events["final_task"]}
+        self.calls: dict[Key, list[Json]] = defaultdict(list)
+        self.observations: dict[Key, list[Observation]] = defaultdict(list)
+        self.commits: dict[int, list[Json]] = defaultdict(list)
+        # The revisions of each task, as watcher 0 received them.
+        self.revisions: dict[Key, list[Json]] = defaultdict(list)
+        for call in self.events["call"]:
+            self._index_call(call)
+        for event in self.events["commit"]:
+            self.commits[event["watcher"]].append(event["commit"])
+            for task in event["commit"].get("tasks", []):
+                self.observations[get_key(task)].append(Observation(None, event["time"], task))
+                if event["watcher"] == 0:
+                    self.revisions[get_key(task)].append(task)
+        for key, task in self.final_tasks.items():
+            self.observations[key].append(Observation(None, float("inf"), task))
+
+    def _index_call(self, call: Json) -> None:
+        if not call["method"].startswith("TaskService/") or "requestId" not in call["request"]:
+            return
+        key = (call["request"].get("tenant", call["tenant"]), call["request"]["requestId"])
+        self.calls[key].append(call)
+        if "task" in call["response"] or call["code"] == "not_found":
+            self.observations[key].append(Observation(call["start"], call["time"], call["response"].get("task")))
+
+    def list_seen_tasks(self, key: Key) -> list[Json]:
+        return [observation.task for observation in self.observations[key] if observation.task]
+
+    def list_calls(self, key: Key, method: str) -> list[Json]:
+        return [call for call in self.calls[key] if call["method"] == f"TaskService/{method}"]
+
+    def is_in_outage(self, time: float) -> bool:
+        """Reports whether time is in an outage or its grace period."""
+        return any(outage["start"] <= time <= outage["time"] + GRACE_SECONDS for outage in self.events["outage"])

@@ -1,0 +1,165 @@
+"""Shows that each check can fail: a small valid history passes, and each mutation of it is found."""
+
+import json
+import unittest
+from typing import Any
+
+from api import Json
+from checks import CHECKS, compute_digest
+from history import History
+
+Events = dict[str, Json]
+KEY = ["example", "chain-1"]
+ORIGIN = 1_798_761_600.0  # 2027-01-01T00:00:00Z
+DELETE = object()
+
+
+def format_time(second: int) -> str:
+    return f"2027-01-01T00:00:{second:02}Z"
+
+
+def build_events() -> Events:
+    """Returns, by name, the events of a task that is approved, commits two outputs and succeeds."""
+    spec = {"powerWatts": 700, "deadline": format_time(50), "stateBytes": "9", "labels": {"job": "chain"}}
+    spec["exec"] = {"env": {"STEP_COUNT": "2"}}
+    decisions = [
+        {"version": str(version), "outcome": outcome, "decidedAt": format_time(version), "reason": {"code": "CODE"}}
+        for version, outcome in ((1, "OUTCOME_NEEDS_APPROVAL"), (2, "OUTCOME_ACCEPTED"))
+    ]
+    pending = {
+        "tenant": KEY[0],
+        "requestId": KEY[1],
+        "spec": spec,
+        "revision": "1",
+        "state": "TASK_STATE_PENDING",
+        "decision": decisions[0],
+    }
+    started = pending | {"decision": decisions[1], "epoch": "1", "cell": "p0-c0", "startedAt": format_time(2)}
+    segment = {"start": format_time(2), "end": format_time(9), "powerWatts": 700, "heatWatts": 700}
+    running = started | {"revision": "2", "state": "TASK_STATE_RUNNING", "reservation": [segment]}
+    checkpoint = {"epoch": "1", "sequence": "1", "outputCount": "2", "holders": ["p0-c0", "p0-c1", "p1-c0"]}
+    finished = started | {
+        "revision": "3",
+        "state": "TASK_STATE_SUCCEEDED",
+        "checkpoint": checkpoint,
+        "finishedAt": format_time(3),
+    }
+    cell = {"name": "p0-c0", "platform": "p0", "powerLimitWatts": 2000, "heatLimitWatts": 1900}
+    cell |= {"safetyPowerWatts": 200, "safetyHeatWatts": 200, "reservedPowerWatts": 200}
+    first = json.dumps({"index": 0, "epoch": 1, "previous": "none", "before": "a", "after": "b"})
+    second = json.dumps({"index": 1, "epoch": 1, "previous": compute_digest(first), "before": "b", "after": "c"})
+
+    def build_call(time: int, method: str, request: Json, response: Json) -> Json:
+        times = {"start": ORIGIN + time, "time": ORIGIN + time + 0.1}
+        request = {"requestId": KEY[1], **request}
+        return {
+            "kind": "call",
+            "tenant": KEY[0],
+            "method": method,
+            "request": request,
+            "code": "ok",
+            "message": "",
+            "response": response,
+            **times,
+        }
+
+    def build_commit(time: int, task: Json) -> Json:
+        commit = {"sequence": time, "time": format_time(time), "tasks": [task], "cells": [cell]}
+        return {"kind": "commit", "time": ORIGIN + time + 0.1, "watcher": 0, "commit": commit}
+
+    events = {
+        "submit": build_call(1, "TaskService/SubmitTask", {"spec": spec}, {"task": pending}),
+        "approve": build_call(2, "TaskService/ApproveTask", {"approved": True}, {"task": running}),
+        "get": build_call(4, "TaskService/GetTask", {}, {"task": finished}),
+        "cells": build_call(20, "FleetService/ListCells", {}, {"cells": [cell]}),
+        "pending": build_commit(1, pending),
+        "running": build_commit(2, running),
+        "finished": build_commit(3, finished),
+        "limit": {"kind": "limit", "time": ORIGIN + 10, "platforms": ["p0"], "factor": 0.5},
+        "fault": {"kind": "fault", "name": "kill_servers", "is_recovered": True, "exited": []},
+        "command": {"kind": "command", "arguments": [], "exit_code": 0, "stderr": ""},
+        "early": {
+            "kind": "results",
+            "key": KEY,
+            "is_final": False,
+            "outputs": {"0": first},
+            "log": f"committed 1 {compute_digest(second)}\n",
+        },
+        "results": {"kind": "results", "key": KEY, "is_final": True, "outputs": {"0": first, "1": second}, "log": ""},
+        "final": {"kind": "final_task", "task": finished, "decisions": decisions},
+        "fleet": {"kind": "final_fleet", "cells": [cell], "usage": [{"tenant": KEY[0], "succeededTasks": "1"}]},
+    }
+    copied: Events = json.loads(json.dumps(events))  # No two events share a value.
+    return copied
+
+
+def set_value(events: Events, path: str, value: Any) -> None:
+    """Sets or deletes the value at a dotted path."""
+    *parents, last = path.split(".")
+    node: Any = events
+    for name in parents:
+        node = node[int(name) if isinstance(node, list) else name]
+    if value is DELETE:
+        del node[last]
+    else:
+        node[last] = value
+
+
+WRONG_LINK = json.dumps({"index": 1, "epoch": 1, "previous": "other", "before": "b", "after": "c"})
+MUTATIONS: list[tuple[str, str, Any]] = [
+    ("decisions", "final.decisions.1.version", "3"),
+    ("decisions", "final.decisions.0.reason", {}),
+    ("decisions", "submit.response.task.decision.outcome", "OUTCOME_ACCEPTED"),
+    ("durability", "final", DELETE),
+    ("agreement", "approve.response.task.cell", "p1-c0"),
+    ("agreement", "get.response.task.state", "TASK_STATE_FAILED"),
+    ("real_time_order", "get.response.task.revision", "2"),
+    ("idempotency", "submit.code", "already_exists"),
+    ("idempotency", "submit.request.spec.labels", {"job": "other"}),
+    ("watches", "running", DELETE),
+    ("watches", "finished", DELETE),
+    ("lifecycle", "running.commit.tasks.0.state", "TASK_STATE_FAILED"),
+    ("lifecycle", "finished.commit.tasks.0.state", "TASK_STATE_CANCELLED"),
+    ("lifecycle", "approve.method", "TaskService/CancelTask"),
+    ("approvals", "approve", DELETE),
+    ("approvals", "approve.request.approved", False),
+    ("committed_budgets", "running.commit.cells.0.powerLimitWatts", 899),
+    ("committed_budgets", "running.commit.tasks.0.reservation.0.heatWatts", 1701),
+    ("limit_cuts", "cells.response.cells.0.reservedPowerWatts", 1001),
+    ("epochs", "finished.commit.tasks.0.epoch", "0"),
+    ("epochs", "running.commit.tasks.0.epoch", "0"),
+    ("epochs", "finished.commit.tasks.0.checkpoint.holders", ["p0-c0", "p1-c0"]),
+    ("epochs", "finished.commit.tasks.0.checkpoint.holders", ["p0-c0", "p0-c1", "p0-c2"]),
+    ("output_durability", "early.outputs.0", "other"),
+    ("output_durability", "early.log", "committed 1 other\n"),
+    ("output_durability", "final.task.checkpoint.outputCount", "3"),
+    ("job_results", "results.outputs.0", DELETE),
+    ("job_results", "results.outputs.1", DELETE),
+    ("job_results", "results.outputs.1", WRONG_LINK),
+    ("job_results", "final.task.spec.labels", {"job": "fold", "input": "digest"}),
+    ("deadlines", "final.task.spec.deadline", format_time(1)),
+    ("completion", "final.task.state", "TASK_STATE_REJECTED"),
+    ("accounting", "fleet.cells.0.reservedPowerWatts", 201),
+    ("accounting", "fleet.usage.0.succeededTasks", "2"),
+    ("errors", "get.code", "internal"),
+    ("errors", "command.exit_code", 1),
+    ("recovery", "fault.is_recovered", False),
+    ("recovery", "fault.exited", ["server-0"]),
+    ("recovery", "fleet", DELETE),
+]
+
+
+class ChecksTest(unittest.TestCase):
+    def test_valid_history_passes(self) -> None:
+        history = History(list(build_events().values()))
+        self.assertEqual([violation for check in CHECKS.values() for violation in check(history)], [])
+
+    def test_each_mutation_is_found(self) -> None:
+        for name, path, value in MUTATIONS:
+            with self.subTest(check=name, path=path):
+                events = build_events()
+                set_value(events, path, value)
+                self.assertTrue(list(CHECKS[name](History(list(events.values())))))
+
+    def test_each_check_has_a_mutation(self) -> None:
+        self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))

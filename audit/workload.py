@@ -1,0 +1,223 @@
+"""The clients: submitters, racing callers, watchers, and readers of cells, outputs and logs."""
+
+import base64
+import contextlib
+import hashlib
+import itertools
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+
+from api import OPERATOR, RETRYABLE_CODES, CallError, Client, Json
+from cluster import wait_until
+from history import APPROVAL_THRESHOLD_WATTS, Key, is_finished
+
+TENANTS = ["example", "korin-survey"]
+JOB_DIRECTORY = Path(__file__).parent / "jobs"
+# A canary is a small task with a distant deadline that nobody cancels, so it must succeed.
+CANARY_COUNTS = {"chain": 5, "retry": 1, "fold": 3, "synthetic": 6}
+CANARY_DEADLINE_SECONDS = 3000
+
+
+def format_time(offset_seconds: float) -> str:
+    return datetime.fromtimestamp(time.time() + offset_seconds, UTC).isoformat(timespec="milliseconds")
+
+
+class Workload:
+    """Runs the clients on threads from start until stop."""
+
+    def __init__(self, client: Client, seed: int) -> None:
+        self.client, self.random = client, random.Random(seed)
+        self.record_event = client.recorder.record_event
+        cells = client.list_pages("FleetService/ListCells", "cells")
+        self.cell_count, self.platforms = len(cells), sorted({cell["platform"] for cell in cells})
+        self.request_numbers = itertools.count(seed * 1_000_000)
+        self.recent_requests: list[tuple[str, Json]] = []
+        self.live_keys: set[Key] = set()
+        self.is_submitting = self.is_watching = True
+        self.submitters: list[threading.Thread] = []
+        self.observers: list[threading.Thread] = []
+
+    def start(self) -> None:
+        policy = {"policy": {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS}}
+        self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", policy)
+        cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
+        self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(2)]
+        actions: list[Callable[[], None]] = [self.submit_filler, self.race_request] * 6 + [self.read_cells]
+        for job, count in CANARY_COUNTS.items():
+            actions += [lambda job=job: self.run_canary(job)] * count  # type: ignore[misc]
+        self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
+        for thread in self.observers + self.submitters:
+            thread.daemon = True
+            thread.start()
+
+    def repeat_action(self, action: Callable[[], None]) -> None:
+        while self.is_submitting:
+            with contextlib.suppress(CallError):  # The record has the error, and the checks judge it.
+                action()
+            time.sleep(self.random.uniform(0.05, 0.35))
+
+    def watch_tasks(self, watcher: int, cursor: str) -> None:
+        """Watcher 0 keeps its stream. Watcher 1 resumes on a random server after every few responses."""
+        while self.is_watching:
+            responses = self.client.read_stream(
+                OPERATOR, "TaskService/WatchTasks", {"cursor": cursor, "includeCells": True}
+            )
+            try:
+                for response in itertools.islice(responses, 40 if watcher else None):
+                    cursor = response["cursor"]
+                    for commit in response.get("commits", []):
+                        self.record_event("commit", watcher=watcher, commit=commit)
+                        if watcher == 0:
+                            self.update_live_keys(commit)
+                    if not self.is_watching:
+                        return
+            except CallError as error:
+                self.record_event("stream_error", method="WatchTasks", code=error.code, message=str(error))
+                time.sleep(0.1)
+
+    def update_live_keys(self, commit: Json) -> None:
+        for task in commit.get("tasks", []):
+            update = self.live_keys.discard if is_finished(task) else self.live_keys.add
+            update((task["tenant"], task["requestId"]))
+
+    def read_cells(self) -> None:
+        self.client.call_once(OPERATOR, "FleetService/ListCells", {})
+
+    def submit_filler(self) -> None:
+        """Submits a short task. Together these ask for more than the fleet's power."""
+        choose = self.random
+        power = min(1500, round(self.cell_count * 4 * choose.paretovariate(1.3)))
+        duration = choose.uniform(1, 8)
+        spec: Json = {
+            "powerWatts": power,
+            "minPowerWatts": choose.choice([power, power // 2]),
+            "duration": f"{duration:.3f}s",
+            "deadline": format_time(duration * choose.uniform(0.9, 2) + choose.choice([0, 4, 12])),
+            "priority": choose.choice(["PRIORITY_BATCH", "PRIORITY_STANDARD", "PRIORITY_CRITICAL"]),
+            "platforms": choose.choice([[], [], choose.sample(self.platforms, 1), choose.sample(self.platforms, 2)]),
+            "forbidSuspension": choose.random() < 0.2,
+            "stateBytes": choose.choice([0] * 9 + [50_000]),
+            "labels": {"job": "filler"},
+            "synthetic": {},
+        }
+        tenant, request = choose.choice(TENANTS), {"requestId": f"task-{next(self.request_numbers)}", "spec": spec}
+        self.recent_requests = [*self.recent_requests[-200:], (tenant, request)]
+        self.client.call_once(tenant, "TaskService/SubmitTask", request)
+
+    def race_request(self) -> None:
+        """Repeats, contradicts, reads, cancels or answers a submission, which may still be in flight."""
+        if not self.recent_requests:
+            return
+        tenant, request = self.random.choice(self.recent_requests[-self.random.choice([1, 10, 200]) :])
+        name = {"requestId": request["requestId"], "tenant": tenant}
+        other_spec = {
+            **request["spec"],
+            "labels": {"job": "filler", "variant": "other"},
+            "platforms": self.platforms[-1:],
+        }
+        calls = [
+            (tenant, "SubmitTask", request),
+            (tenant, "SubmitTask", {**request, "spec": other_spec}),
+            (tenant, "GetTask", name),
+            (tenant, "CancelTask", name),
+            (OPERATOR, "ApproveTask", {**name, "approved": self.random.random() < 0.7}),
+        ]
+        is_large = request["spec"]["powerWatts"] > APPROVAL_THRESHOLD_WATTS
+        for caller, method, body in self.random.choices(calls, [4, 2, 6, 1, 20 if is_large else 0.5], k=2):
+            self.client.call_once(caller, f"TaskService/{method}", body)
+
+    def upload_input(self, tenant: str, name: str) -> str:
+        content = self.random.randbytes(300_000)
+        digest = hashlib.sha256(content).hexdigest()
+        creation = {"name": name, "sizeBytes": len(content), "sha256": digest}
+        self.client.call_with_retries(tenant, "ArtifactService/CreateArtifact", creation)
+        response: Json = {"artifact": {}}
+        while not response["artifact"].get("complete"):
+            offset = int(response.get("nextOffset", 0))
+            part = {"name": name, "offset": offset, "data": base64.b64encode(content[offset:][:120_000]).decode()}
+            response = self.client.call_with_retries(tenant, "ArtifactService/UploadArtifact", part)
+        return digest
+
+    def build_canary_spec(self, tenant: str, request_id: str, job: str) -> Json:
+        step_count = self.random.randint(8, 25)
+        spec: Json = {
+            "powerWatts": 40,
+            "minPowerWatts": 20,
+            "duration": f"{step_count // 2}s",
+            "deadline": format_time(CANARY_DEADLINE_SECONDS),
+            "checkpointInterval": "1s",
+            "stateBytes": 2_000_000,
+            "labels": {"job": job},
+        }
+        if job == "synthetic":
+            return {**spec, "synthetic": {}}
+        environment = {"STEP_COUNT": str(step_count)}
+        if job == "fold":
+            spec["labels"]["input"] = self.upload_input(tenant, request_id)
+            spec |= {"inputs": [{"artifact": request_id, "path": "input"}], "outputPaths": ["result"]}
+        else:
+            environment["UMBRA_CHECKPOINTS"] = "explicit"
+        if job == "retry":
+            environment["FAIL_STEP"], spec["maxAttempts"] = "3", 2
+        command = ["/bin/sh", "-c", (JOB_DIRECTORY / ("fold.sh" if job == "fold" else "chain.sh")).read_text()]
+        return spec | {
+            "maxDuration": "1000s",
+            "memoryBytes": 200_000_000,
+            "exec": {"command": command, "env": environment},
+        }
+
+    def run_canary(self, job: str) -> None:
+        """Submits a canary, and reads its outputs and logs until it finishes."""
+        tenant, request_id = self.random.choice(TENANTS), f"{job}-{next(self.request_numbers)}"
+        request = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, job)}
+        self.client.call_with_retries(tenant, "TaskService/SubmitTask", request)
+        while self.is_submitting:
+            time.sleep(2)
+            self.read_results((tenant, request_id), has_logs=job != "synthetic", is_final=False)
+            if (tenant, request_id) not in self.live_keys:
+                return
+
+    def read_results(self, key: Key, has_logs: bool, is_final: bool) -> bool:
+        """Records a task's outputs and stdout, and reports whether a retry is pointless."""
+        tenant, name, start = key[0], {"requestId": key[1]}, time.time()
+        try:
+            listed = self.client.call_once(tenant, "OutputService/ListOutputs", name).get("outputs", [])
+            outputs = {output["name"]: "" for output in listed}
+            request = {**name, "ranges": [{"name": output_name} for output_name in outputs]}
+            for piece in self.client.read_stream(tenant, "OutputService/ReadOutputs", request) if outputs else []:
+                outputs[piece["name"]] += base64.b64decode(piece["data"]).decode()
+            pieces = self.client.read_stream(tenant, "OutputService/ReadLogs", name) if has_logs else []
+            log = b"".join(base64.b64decode(piece.get("data", "")) for piece in pieces).decode()
+        except CallError as error:
+            self.record_event("stream_error", method="ReadOutputs", key=key, code=error.code, message=str(error))
+            return error.code not in RETRYABLE_CODES
+        self.record_event("results", start=start, key=key, outputs=outputs, log=log, is_final=is_final)
+        return True
+
+    def record_final_task(self, task: Json) -> None:
+        key = (task["tenant"], task["requestId"])
+        decisions = self.client.call_with_retries(key[0], "TaskService/ListDecisions", {"requestId": key[1]})
+        self.record_event("final_task", task=task, decisions=decisions["decisions"])
+        if task.get("checkpoint", {}).get("outputCount"):
+            wait_until(lambda: self.read_results(key, has_logs="exec" in task["spec"], is_final=True), 10)
+
+    def stop(self, timeout_seconds: float) -> None:
+        """Waits for every task to finish, and records the final state."""
+        self.is_submitting = False
+        for thread in self.submitters:
+            thread.join(timeout_seconds)
+        time.sleep(2)
+        wait_until(lambda: not self.live_keys, timeout_seconds)
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(self.record_final_task, self.client.list_pages("TaskService/ListTasks", "tasks")))
+        cells = self.client.list_pages("FleetService/ListCells", "cells")
+        self.record_event("final_fleet", cells=cells, usage=self.client.list_pages("TenantService/ListUsage", "usage"))
+        time.sleep(2)
+        self.is_watching = False
+        for thread in self.observers:
+            thread.join()
