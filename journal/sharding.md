@@ -63,3 +63,11 @@ flaw: it counted every shard's platforms again for each one.
 
 A watch at first ended when any shard was unavailable, so one shard's outage stopped every waiting
 client. It now retries that shard while another answers, and a watch of one task follows only its owner.
+
+## A shard needs two platforms
+
+A new platform at first went to the shard with the fewest. An audit found what follows: a shard counts
+platforms among its own, so one with a single platform acknowledges checkpoints that the loss of that
+platform destroys, although the fleet has others. An empty shard now gets platforms only in pairs, and
+jobs with data avoid a shard to which an operator has given just one. Artifacts had a related flaw, since
+their home could be a shard without cells; the first artifact now fixes the shards that store them.

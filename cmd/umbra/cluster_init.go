@@ -7,12 +7,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/provision"
 	"github.com/kobalt-orbital/umbra/internal/textfile"
@@ -43,6 +43,7 @@ start every server. Five servers tolerate a restart during a failure; three do n
 	outputDirectory := flags.String("output", "", "empty or new `directory` to write (required)")
 	extraHosts := flags.StringSlice("host", nil, "further DNS `names` or IP addresses for every server's certificate, such as a load balancer's")
 	flags.IntVar(&options.ShardCount, "shards", 1, "number of shards")
+	flags.StringSliceVar(&options.Platforms, "platforms", nil, "`names` of platforms to spread over the shards now")
 	flags.IntVar(&options.ReplicaCount, "replicas", 0, "replicas of each shard (default: one on each server, up to 5)")
 	flags.Var(newDurationValue(&options.CertificateLifetime), "certificate-lifetime", "lifetime of nodes' certificates (default: 90d)")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
@@ -129,7 +130,7 @@ this configuration. Give that file to every API client between "trust" and
 		}
 		response, err := cluster.Cluster.RotateAuthority(command.Context(), request)
 		if err == nil {
-			err = renameio.WriteFile(cluster.config.CAFile, []byte(response.AuthoritiesPem), 0o644)
+			err = durable.WriteFile(cluster.config.CAFile, []byte(response.AuthoritiesPem), 0o644)
 		}
 		return printOutcome(command, response, err, "Completed the step %s, and rewrote %s.", arguments[0], cluster.config.CAFile)
 	})

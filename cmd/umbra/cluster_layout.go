@@ -51,7 +51,7 @@ continues with one replica fewer.`,
 
 func newAddShardCommand() *cobra.Command {
 	return &cobra.Command{
-		Use: "add-shard NUMBER [SERVER...]", Short: "Create the next shard, which new platforms then join", Args: cobra.MinimumNArgs(1),
+		Use: "add-shard NUMBER [SERVER...]", Short: "Create the next shard, for add-platform to give two or more platforms", Args: cobra.MinimumNArgs(1),
 		Example: "  umbra cluster add-shard 1 d e f",
 		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			shard, err := strconv.ParseUint(arguments[0], 10, 32)
@@ -94,7 +94,7 @@ func newAddPlatformCommand() *cobra.Command {
 		Use: "add-platform PLATFORM", Short: "Assign a platform to a shard before its agents first connect", Args: cobra.ExactArgs(1),
 		Example: "  umbra cluster add-platform p40 --shard 1",
 	}
-	shard := command.Flags().Uint32("shard", 0, "the shard's `number` (default: the one with the fewest platforms)")
+	shard := command.Flags().Uint32("shard", 0, "the shard's `number` (default: of those with platforms, the one with the fewest)")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		request := &umbrav1.AddPlatformRequest{Platform: arguments[0]}
 		if command.Flags().Changed("shard") {

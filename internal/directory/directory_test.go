@@ -44,6 +44,30 @@ func TestSelectReplicasBalancesReplicasAndLeaders(t *testing.T) {
 	}
 }
 
+func TestAssignPlatformsLeavesNoShardWithOnlyOne(t *testing.T) {
+	for _, test := range []struct{ batchSizes, expectedCounts []int }{
+		{[]int{1}, []int{1, 0, 0}},
+		{[]int{2}, []int{2, 0, 0}},
+		{[]int{5}, []int{3, 2, 0}},
+		{[]int{7}, []int{3, 2, 2}},
+		{[]int{1, 1, 1, 1}, []int{4, 0, 0}},
+		{[]int{1, 2}, []int{3, 0, 0}},
+		{[]int{1, 3, 1}, []int{3, 2, 0}},
+	} {
+		layout := Directory{&directorypb.Directory{Shards: []*directorypb.Shard{{}, {}, {}}}}.Edit()
+		var platforms []string
+		for _, batchSize := range test.batchSizes {
+			for range batchSize {
+				platforms = append(platforms, fmt.Sprint("p", len(platforms)))
+			}
+			layout.AssignPlatforms(slices.Concat(platforms, platforms))
+		}
+		if actual := layout.CountPlatforms(); !slices.Equal(actual, test.expectedCounts) {
+			t.Errorf("batches of %v: platform counts = %v, expected %v", test.batchSizes, actual, test.expectedCounts)
+		}
+	}
+}
+
 func TestAddServerRefusesAddressesThatPeersCannotDial(t *testing.T) {
 	for _, address := range []string{"", "host", ":7443", "0.0.0.0:7443", "[::]:7443", "host:0", "host:65536", "https://host:7443"} {
 		if err := (Directory{&directorypb.Directory{}}).AddServer("a", address); err == nil {

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"net"
 	"path/filepath"
 	"slices"
@@ -88,14 +89,35 @@ func (d Directory) CountPlatforms() []int {
 }
 
 // AssignPlatforms gives each new one of platforms the ready shard that then has
-// the fewest, in a directory that is being edited.
+// the fewest, in a directory that is being edited. A shard keeps checkpoints on
+// its own platforms, and needs two to survive the loss of one. So an empty shard
+// gets platforms only if two are left for it, or if it is to have the cluster's first.
 func (d Directory) AssignPlatforms(platforms []string) {
-	platformCounts := d.CountPlatforms()
-	for _, platform := range platforms {
-		if _, isKnown := d.Platforms[platform]; !isKnown {
-			shard := slices.Index(platformCounts, slices.Min(platformCounts))
-			d.Platforms[platform] = uint32(shard)
-			platformCounts[shard]++
+	seen := map[string]bool{}
+	newcomers := slices.DeleteFunc(slices.Clone(platforms), func(platform string) bool {
+		_, isKnown := d.Platforms[platform]
+		isRepeated := seen[platform]
+		seen[platform] = true
+		return isKnown || isRepeated
+	})
+	platformCounts, spareCount := d.CountPlatforms(), len(newcomers)
+	for _, count := range platformCounts {
+		if count == 1 {
+			spareCount--
 		}
+	}
+	for shard, count := range platformCounts {
+		switch {
+		case count > 0:
+		case spareCount >= 2 || shard == 0 && len(d.Platforms) == 0:
+			spareCount -= 2
+		default:
+			platformCounts[shard] = math.MaxInt
+		}
+	}
+	for _, platform := range newcomers {
+		shard := slices.Index(platformCounts, slices.Min(platformCounts))
+		d.Platforms[platform] = uint32(shard)
+		platformCounts[shard]++
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/provision"
@@ -40,7 +40,7 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 		return nil, errors.New("the token is not a join token; `umbra cluster join-token` creates one")
 	}
 	// A token works once, so the directory is checked before the token is spent.
-	if err := errors.Join(provision.RequireEmpty(credentialsDirectory), os.MkdirAll(credentialsDirectory, 0o700)); err != nil {
+	if err := errors.Join(provision.RequireEmpty(credentialsDirectory), durable.CreateDirectory(credentialsDirectory)); err != nil {
 		return nil, err
 	}
 	key, err := pki.GenerateKey()

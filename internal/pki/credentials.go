@@ -11,7 +11,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/google/renameio/v2"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -72,7 +72,7 @@ func parseBundle(bundle Bundle) (*parsedBundle, error) {
 
 // CreateCredentials writes bundle to directory, which it creates if needed.
 func CreateCredentials(directory string, bundle Bundle) (*Credentials, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	created := &Credentials{directory: directory}
@@ -117,11 +117,8 @@ func (c *Credentials) Update(bundle Bundle) error {
 	return nil
 }
 
-// WriteSecretFile atomically replaces the file at path, with mode 0600. A crash
-// leaves the old content or the new one.
-func WriteSecretFile(path string, data []byte) error {
-	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask())
-}
+// WriteSecretFile atomically and durably replaces the file at path, with mode 0600.
+func WriteSecretFile(path string, data []byte) error { return durable.WriteFile(path, data, 0o600) }
 
 // Directory returns the directory that holds the credentials.
 func (c *Credentials) Directory() string { return c.directory }

@@ -2,12 +2,12 @@ package provision
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
 
@@ -37,7 +37,7 @@ func InitializeInDirectory(outputDirectory string, options Options) (configPath 
 	if config.OperatorToken, err = cluster.IssueToken(auth.RoleOperator, "operator"); err != nil {
 		return "", err
 	}
-	if err := os.WriteFile(filepath.Join(outputDirectory, authoritiesName), cluster.AuthoritiesPEM(), 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(outputDirectory, authoritiesName), cluster.AuthoritiesPEM(), 0o644); err != nil {
 		return "", err
 	}
 	data, err := json.MarshalIndent(config, "", "  ")

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
@@ -32,7 +33,7 @@ type Options struct {
 	ShardCount int
 	// ReplicaCount is the number of replicas of each shard. The default is one on every server, up to 5.
 	ReplicaCount int
-	// Platforms are assigned to the shards round-robin. Any other platform gets a shard at its first contact.
+	// Platforms are spread over the shards. Any other platform gets a shard at its first contact.
 	Platforms []string
 	// CertificateLifetime defaults to pki.DefaultCertificateLifetime.
 	CertificateLifetime time.Duration
@@ -124,6 +125,9 @@ func (c *Cluster) initializeServer(server Server) error {
 	host, _, _ := net.SplitHostPort(server.Address)
 	identity := pki.Identity{Role: pki.RoleServer, Name: server.Name}
 	if _, err := c.IssueCredentials(server.CredentialsDirectory, identity, append([]string{host}, server.ExtraHosts...)...); err != nil {
+		return err
+	}
+	if err := durable.CreateDirectory(server.DataDirectory); err != nil {
 		return err
 	}
 	for index, layout := range c.directory.Shards {

@@ -35,6 +35,8 @@ type view struct {
 	shardCount uint32
 	// populatedShards lists the shards that have a platform.
 	populatedShards []uint32
+	// storageShards lists those that can keep copies on two platforms, or all of them if none can.
+	storageShards []uint32
 }
 
 func newView(source directory.Directory) *view {
@@ -43,6 +45,12 @@ func newView(source directory.Directory) *view {
 		if platformCount > 0 {
 			derived.populatedShards = append(derived.populatedShards, uint32(shard))
 		}
+		if platformCount > 1 {
+			derived.storageShards = append(derived.storageShards, uint32(shard))
+		}
+	}
+	if len(derived.storageShards) == 0 {
+		derived.storageShards = derived.populatedShards
 	}
 	return derived
 }

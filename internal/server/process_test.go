@@ -142,10 +142,10 @@ func newMonitor(t *testing.T, c *clustertest.Cluster) testCaller {
 	return testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: requireValue(client.ParseEndpoint(c.Config.Endpoints[0]))}
 }
 
-// startShardedFleet starts two shards, each with one platform of one cell that offers 1,700 W of heat.
+// startShardedFleet starts two shards, each with two platforms (p0 and p2, p1 and p3) of one cell that offers 1,700 W of heat.
 func startShardedFleet(t *testing.T) *clustertest.Cluster {
-	shape := devcluster.NewShape(2, 1)
-	shape.ServerCount, shape.ShardCount = 1, 2
+	shape := devcluster.NewShape(4, 1)
+	shape.ServerCount, shape.ShardCount, shape.CellsPerProcess = 1, 2, 4
 	c := clustertest.Start(t, shape)
 	monitor := newMonitor(t, c)
 	clustertest.WaitUntil(t, "the server has probed both shards", func() bool {
@@ -157,11 +157,13 @@ func startShardedFleet(t *testing.T) *clustertest.Cluster {
 func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 	t.Parallel()
 	c := startShardedFleet(t)
-	requireValue(c.Tenant.Submit(t.Context(), "filler", newTestSpec(1700, "p0")))
+	for _, platform := range []string{"p0", "p2"} {
+		requireValue(c.Tenant.Submit(t.Context(), platform, newTestSpec(1700, platform)))
+	}
 	// About half of the tasks have the full shard as their home.
 	for index := range 20 {
-		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" || task.Epoch != 1 {
-			t.Fatalf("task = %v, expected it started on p1-c0", task)
+		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" && task.Cell != "p3-c0" || task.Epoch != 1 {
+			t.Fatalf("task = %v, expected it started on shard 1", task)
 		}
 	}
 }
@@ -231,7 +233,7 @@ func TestAdministrationOfARunningFleet(t *testing.T) {
 	}
 	requireOutput("cluster policy --approval-threshold 0.9kW --task-retention 7d", "900W")
 	requireOutput("cluster add-shard 1 server-1", "Shard 1 is on server-1")
-	requireOutput("cluster add-platform p7", "belongs to shard 1")
+	requireOutput("cluster add-platform p7 --shard 1", "belongs to shard 1")
 	requireOutput("cluster set-replicas server-1 server-2 --shard 1", "server-1, server-2")
 	clustertest.WaitUntil(t, "server-0 leads", func() bool { return getError(run("cluster transfer-leadership server-0")) == nil })
 	stopAndCheck()

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
@@ -34,7 +36,8 @@ func (s *Server) openReplicas() error {
 		path := directory.JoinShardPath(s.config.DataDirectory, shardID)
 		if layout.FoundingNonce != "" {
 			// The staged log exists once, so a wiped founder cannot start a second history.
-			if err := os.Rename(joinStagingPath(path, layout.FoundingNonce), path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			err := cmp.Or(os.Rename(joinStagingPath(path, layout.FoundingNonce), path), durable.SyncDirectory(s.config.DataDirectory))
+			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

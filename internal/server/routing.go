@@ -122,26 +122,40 @@ func (s *Server) selectShard(shards []uint32, excluded ...uint32) (selected uint
 	return selected, isAvailable
 }
 
-// listEligibleShards returns the shards that own a cell that spec prefers, or
-// else a platform that it allows. The result must not be modified.
+// listEligibleShards returns the shards that own a platform that spec allows.
+// It narrows them to storageShards if the job has data, and then to the owners
+// of preferred cells, unless that leaves none. The result must not be modified.
 func (v *view) listEligibleShards(spec *ledgerpb.Spec) []uint32 {
-	var shards []uint32
-	for _, cell := range spec.Cells {
-		platform := guessPlatform(cell)
-		if shard, isKnown := v.Platforms[platform]; isKnown && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, platform)) {
-			shards = append(shards, shard)
+	shards := v.populatedShards
+	if len(spec.Platforms) > 0 {
+		shards = v.listOwners(spec.Platforms)
+	}
+	if ledger.NeedsObject(spec) && len(v.storageShards) < len(v.populatedShards) {
+		shards = narrowShards(shards, v.storageShards)
+	}
+	if len(spec.Cells) > 0 {
+		platforms := make([]string, len(spec.Cells))
+		for index, cell := range spec.Cells {
+			platforms[index] = guessPlatform(cell)
 		}
+		shards = narrowShards(shards, v.listOwners(platforms))
 	}
-	if len(shards) > 0 {
-		return shards
-	}
-	if len(spec.Platforms) == 0 {
-		return v.populatedShards
-	}
-	for _, platform := range spec.Platforms {
+	return shards
+}
+
+func (v *view) listOwners(platforms []string) (shards []uint32) {
+	for _, platform := range platforms {
 		if shard, isKnown := v.Platforms[platform]; isKnown {
 			shards = append(shards, shard)
 		}
+	}
+	return shards
+}
+
+// narrowShards returns those of shards that are in preferred, or all of them if none is.
+func narrowShards(shards, preferred []uint32) []uint32 {
+	if narrowed := slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool { return !slices.Contains(preferred, shard) }); len(narrowed) > 0 {
+		return narrowed
 	}
 	return shards
 }

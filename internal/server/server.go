@@ -34,6 +34,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/gateway"
@@ -183,7 +184,7 @@ func open(config Config) (*Server, error) {
 
 func lockDataDirectory(path string) (io.Closer, error) {
 	// Shard 0 stores the keys that sign certificates and tokens.
-	if err := cmp.Or(os.MkdirAll(path, 0o700), os.Chmod(path, 0o700)); err != nil {
+	if err := cmp.Or(durable.CreateDirectory(path), os.Chmod(path, 0o700)); err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))

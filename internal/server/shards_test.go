@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // findRequestID returns a request ID of testTenant whose home is shard.
@@ -29,7 +30,7 @@ func (c *testCluster) findRequestID(shard uint32) string {
 
 func TestEveryTaskCallFollowsThePointer(t *testing.T) {
 	t.Parallel()
-	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1"}}), t.Context()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
 	c.publishCells("p0", "p1")
 	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
 	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
@@ -121,7 +122,7 @@ func readEveryPage(readPage func(token string) (nextToken string)) {
 
 func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	t.Parallel()
-	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1"}}), t.Context()
+	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
 	c.publishCells("p0", "p1")
 	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
 	c.killServer("s0")
@@ -149,7 +150,7 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
-	c.publishCells("p0")
+	c.publishCells("p0", "p9")
 	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
 	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
@@ -168,7 +169,7 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	for range 2 {
 		requireValue(c.operator.Cluster.AddShard(ctx, &umbrav1.AddShardRequest{Shard: 1, Servers: []string{"s1", "s0"}}))
 	}
-	c.publishCells("p1")
+	c.publishCells("p1", "p2", "p3")
 	requireCode(t, codes.AlreadyExists, getError(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p1", Shard: new(uint32(0))})))
 	if task := requireValue(c.tenant.Submit(ctx, "pinned", newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || <-watchedShards != 1 {
 		t.Errorf("task = %v, expected the new shard to decide it under the policy, and the earlier watch to show it", task)
@@ -180,6 +181,37 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	})
 	requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "pinned"}))
 	stopAndCheck()
+}
+
+func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 3, Platforms: []string{"p0", "p1"}}), t.Context()
+	requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
+	server := c.nodes["s0"].server
+	for _, test := range []struct {
+		spec     *ledgerpb.Spec
+		expected []uint32
+	}{
+		{&ledgerpb.Spec{}, []uint32{0, 1}},
+		{&ledgerpb.Spec{Cells: []string{"p2-c0"}}, []uint32{1}},
+		{&ledgerpb.Spec{StateBytes: 1}, []uint32{0}},
+		{&ledgerpb.Spec{StateBytes: 1, Cells: []string{"p2-c0"}}, []uint32{0}},
+		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2", "p1"}}, []uint32{0}},
+		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2"}}, []uint32{1}},
+	} {
+		if actual := server.loadView().listEligibleShards(test.spec); !slices.Equal(actual, test.expected) {
+			t.Errorf("spec %v: eligible shards = %v, expected %v", test.spec, actual, test.expected)
+		}
+	}
+	// The second platform of shard 1 must not move the artifacts.
+	for _, platform := range []string{"p2", "p3"} {
+		c.publishCells(platform)
+		for index := range 16 {
+			if shard := requireValue(server.findArtifactShard(ctx, &shardpb.ArtifactKey{Name: fmt.Sprint(index)}, true)); shard != 0 {
+				t.Errorf("artifact %d is on shard %d, expected 0", index, shard)
+			}
+		}
+	}
 }
 
 // Tasks may take any of a shard's share between the two steps, and each step may reach only some shards.

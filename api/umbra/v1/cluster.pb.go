@@ -1119,7 +1119,8 @@ func (x *AddShardResponse) GetServers() []string {
 type AddPlatformRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	// Default: the shard with the fewest platforms.
+	// Default: of the shards that have platforms, the one with the fewest. Give a
+	// shard at least two, since it keeps its checkpoints on its own platforms.
 	Shard         *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -51,8 +51,10 @@ type Directory struct {
 	RevokedNodes map[string]uint64 `protobuf:"bytes,12,rep,name=revoked_nodes,json=revokedNodes,proto3" json:"revoked_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The revision of the last change to authorities or signing_authority.
 	AuthorityRevision uint64 `protobuf:"varint,13,opt,name=authority_revision,json=authorityRevision,proto3" json:"authority_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The shards among which artifacts are hashed. It is set once, by the first artifact.
+	ArtifactShards []uint32 `protobuf:"varint,14,rep,packed,name=artifact_shards,json=artifactShards,proto3" json:"artifact_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -174,6 +176,13 @@ func (x *Directory) GetAuthorityRevision() uint64 {
 		return x.AuthorityRevision
 	}
 	return 0
+}
+
+func (x *Directory) GetArtifactShards() []uint32 {
+	if x != nil {
+		return x.ArtifactShards
+	}
+	return nil
 }
 
 type Server struct {
@@ -341,7 +350,7 @@ var File_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xfc\x06\n" +
+	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xa5\a\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -356,7 +365,8 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x03(\v2-.umbra.directory.Directory.RevokedTokensEntryR\rrevokedTokens\x12@\n" +
 	"\x1ccertificate_lifetime_seconds\x18\v \x01(\x03R\x1acertificateLifetimeSeconds\x12Q\n" +
 	"\rrevoked_nodes\x18\f \x03(\v2,.umbra.directory.Directory.RevokedNodesEntryR\frevokedNodes\x12-\n" +
-	"\x12authority_revision\x18\r \x01(\x04R\x11authorityRevision\x1a<\n" +
+	"\x12authority_revision\x18\r \x01(\x04R\x11authorityRevision\x12'\n" +
+	"\x0fartifact_shards\x18\x0e \x03(\rR\x0eartifactShards\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
