@@ -7,6 +7,10 @@ import (
 	"time"
 )
 
+// ledgerResolution is the unit to which ledger time is truncated. A transaction
+// counts from the end of its millisecond, so that it cannot precede its own cause.
+const ledgerResolution = time.Millisecond
+
 // Cell is everything that a history holds about one cell.
 type Cell struct {
 	Name     string
@@ -58,8 +62,9 @@ func (c *checker) assembleCell(items []*cellItem) *Cell {
 			cell.Transfers = append(cell.Transfers, item.Transfer)
 		case item.Booking != nil:
 			cell.bookings = append(cell.bookings, item.Booking)
+			from, until := item.Booking.From.Time+ledgerResolution, item.Booking.Until.Time+ledgerResolution
 			for _, segment := range item.Booking.Segments {
-				if start, end := max(segment.Start, item.Booking.From.Time), min(segment.End, item.Booking.Until.Time); start < end {
+				if start, end := max(segment.Start, from), min(segment.End, until); start < end {
 					deltas = append(deltas, Step{start, segment.Load}, Step{end, Load{}.Add(segment.Load, -1)})
 				}
 			}

@@ -166,9 +166,16 @@ func checkFixture(t *testing.T, change func(*fixture)) *Result {
 
 func TestCheckAcceptsValidHistories(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"unchanged":                            func(*fixture) {},
-		"reservation ends 5 s after a cut":     func(f *fixture) { f.cutLimit(35 * second) },
-		"cut without a quorum":                 func(f *fixture) { f.cutLimit(30 * second); f.addKill(29*second, 35*second, "server-0", "server-1") },
+		"unchanged":                        func(*fixture) {},
+		"reservation ends 5 s after a cut": func(f *fixture) { f.cutLimit(35*second + ledgerResolution) },
+		"limit rises within the commit's millisecond": func(f *fixture) {
+			f.limits = append(f.limits, &Limits{[]string{"p1-c0"}, Curve{{0, Load{200_000, 200_000}}, {20*second + 999*time.Microsecond, fullLimit}}})
+			f.meters[2].Load = Load{200_000, 200_000}
+		},
+		"cut without a quorum": func(f *fixture) {
+			f.cutLimit(30 * second)
+			f.addKill(29*second, 35*second+ledgerResolution, "server-0", "server-1")
+		},
 		"read concurrent with a commit is old": func(f *fixture) { f.calls[2] = newCall(MethodGet, 10*second, f.job[0]) },
 		"deadline passes without a quorum": func(f *fixture) {
 			f.deferred[1].Position = newPosition(38 * second)
@@ -230,7 +237,7 @@ var violatingHistories = []struct {
 	{RuleOvercommittedState, "cut and shedding in two transactions", func(f *fixture) {
 		f.cells = append(f.cells, newCellCommit(newPosition(20*second-time.Millisecond), "p0-c0", CellReady, lowLimit))
 	}},
-	{RuleReservedOverLimit, "cut ignored for over 5 s", func(f *fixture) { f.cutLimit(35*second - time.Millisecond) }},
+	{RuleReservedOverLimit, "cut ignored for over 5 s", func(f *fixture) { f.cutLimit(35 * second) }},
 	{RuleReservedOverLimit, "a minority is no excuse", func(f *fixture) { f.cutLimit(30 * second); f.addKill(29*second, 50*second, "server-0") }},
 	{RuleReservedOverLimit, "late after the quorum's return", func(f *fixture) {
 		f.cutLimit(30 * second)
