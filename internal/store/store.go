@@ -32,8 +32,10 @@ const FormatVersion = 1
 const DefaultFeedBytes = 512 << 20
 
 const (
-	memTableBytes   = 64 << 20
-	blockCacheBytes = 128 << 20
+	memTableBytes = 64 << 20
+	maxMemTables  = 4
+	// Pebble charges memtables to the cache. If they displaced the Bloom filters, a lookup would take 20 times as long.
+	cacheBytes = 128<<20 + maxMemTables*memTableBytes
 	// corruptionMarker is a file whose presence makes Open set the store aside.
 	corruptionMarker = "CORRUPT"
 )
@@ -161,9 +163,10 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		Comparer:                    newComparer(),
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,
-		CacheSize:                   blockCacheBytes + memTableBytes,
+		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: maxMemTables,
+		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               4 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },

@@ -175,7 +175,8 @@ func (s *Store) resetWriter() error {
 
 // write applies commits to Pebble in one batch.
 func (w *writer) write(commits []Commit) error {
-	batch := w.db.NewBatch()
+	// Pebble would otherwise discard a large buffer, and grow the next one step by step.
+	batch := w.db.NewBatch(pebble.WithMaxRetainedSizeBytes(flushBytes))
 	defer batch.Close()
 	for _, commit := range commits {
 		if err := w.addCommit(commit); err != nil {
