@@ -14,6 +14,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/backup"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
 
@@ -45,7 +46,7 @@ func newBackupCreateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := partial.CloseAtomicallyReplace(); err != nil {
+			if err := errors.Join(partial.CloseAtomicallyReplace(), durable.SyncDirectory(filepath.Dir(path))); err != nil {
 				return err
 			}
 			return printBackupSummaries(command, summaries)

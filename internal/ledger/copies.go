@@ -15,7 +15,29 @@ const (
 
 // CountRequiredCopies returns the copies and platforms that the durable cells allow for.
 func (s *State) CountRequiredCopies() (copyCount, platformCount int) {
-	return min(RequiredCopies, s.durableCellCount), min(RequiredPlatforms, len(s.durableCellCounts))
+	return min(RequiredCopies, s.countEligibleCells()), min(RequiredPlatforms, len(s.durableCellCounts))
+}
+
+// countEligibleCells returns how many cells could hold a copy. Lost cells lower
+// the count only while they are at most half of those in service: more than that
+// is an outage, during which a version with few copies must not replace one with
+// three. An operator drains a cell that will not return.
+func (s *State) countEligibleCells() int {
+	if s.durableCellCount >= RequiredCopies {
+		return s.durableCellCount
+	}
+	inServiceCount := 0
+	for cell := range s.Cells("") {
+		if cell.Record.Agent != nil && !IsEvacuating(cell.Record) {
+			if inServiceCount++; inServiceCount > 2*s.durableCellCount && inServiceCount >= RequiredCopies {
+				break
+			}
+		}
+	}
+	if inServiceCount > 2*s.durableCellCount {
+		return inServiceCount
+	}
+	return s.durableCellCount
 }
 
 // IsCurrent reports whether the replica's cell still has the disk on which it was designated.
@@ -45,7 +67,7 @@ func (s *State) HasRequiredCopies(replicas []*ledgerpb.Replica, source string) b
 // AreSufficientHolders reports whether copies on the named cells would make a
 // version durable. source is as in HasRequiredCopies.
 func (s *State) AreSufficientHolders(holders []string, source string) bool {
-	copyCount, eligibleCount := 0, s.durableCellCount
+	copyCount, eligibleCount := 0, s.countEligibleCells()
 	var platforms []string
 	for _, name := range holders {
 		cell := s.cells[name].Record

@@ -171,6 +171,18 @@ func TestApplyChecksInvariants(t *testing.T) {
 			f.addCheckpoint(1, 2, "p0-c0", "p1-c0", "p1-c1")
 			f.editCell("p0-c0").Telemetry.Degraded = true
 		}, nil},
+		"checkpoint with two copies while most cells are lost": {func(f *fixture) {
+			f.addCheckpoint(1, 2, "p0-c0", "p1-c0")
+			for _, name := range []string{"p0-c1", "p0-c2", "p1-c1"} {
+				f.editCell(name).Liveness = pb.Liveness_LIVENESS_LOST
+			}
+		}, ErrInsufficientCopies},
+		"checkpoint with two copies after the other cells were drained": {func(f *fixture) {
+			f.addCheckpoint(1, 2, "p0-c0", "p1-c0")
+			for _, name := range []string{"p0-c1", "p0-c2", "p1-c1"} {
+				f.editCell(name).Draining = true
+			}
+		}, nil},
 		"checkpoint skips an output": {
 			func(f *fixture) { f.addCheckpoint(1, 2, "p0-c0", "p1-c0", "p1-c1").Checkpoint.OutputCount = 1 }, ErrVersionMismatch,
 		},
