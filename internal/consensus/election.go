@@ -248,7 +248,7 @@ func countVotes(membership *consensuspb.Membership, grants []grant) tally {
 func (n *Node) hasBetterCandidate() bool {
 	return slices.ContainsFunc(n.membership.GetVoters(), func(name string) bool {
 		peer := n.peers.getPeer(name)
-		return n.isReachable(peer) && peer.pong.GetDiskHealthy() && n.last.isBefore(peer.getLastPosition())
+		return !n.isSilent(peer) && peer.pong.GetDiskHealthy() && n.last.isBefore(peer.getLastPosition())
 	})
 }
 

@@ -200,9 +200,16 @@ func (g *Group) Status() Status { return inspect(g, (*Node).Status) }
 // Leader returns the known leader, or an empty string.
 func (g *Group) Leader() string { return inspect(g, (*Node).Leader) }
 
-// CheckRestart is [Node.CheckRestart].
+// CheckRestart returns an error that wraps ErrUnsafe if the group needs the named
+// server for its quorum. It asks the members, and may wait half a second for a silent one.
 func (g *Group) CheckRestart(name string) error {
-	return inspect(g, func(node *Node) error { return node.CheckRestart(name) })
+	survey := g.beginSurvey()
+	return g.pollUntilDone(context.Background(), func(node *Node) (bool, error) { return node.CheckRestart(name, survey) })
+}
+
+func (g *Group) beginSurvey() (survey Survey) {
+	g.update(func(node *Node) { survey = node.BeginSurvey() })
+	return survey
 }
 
 // pollUntilDone calls attempt once a tick until it is done or fails.
@@ -242,7 +249,8 @@ func (g *Group) TransferLeadership(ctx context.Context, target string) error {
 }
 
 func (g *Group) changeMembership(ctx context.Context, change MembershipChange, name string) error {
-	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name) })
+	survey := g.beginSurvey()
+	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name, survey) })
 }
 
 // AddLearner adds a non-voting member. Like the other membership changes, it works

@@ -64,7 +64,7 @@ func (n *Node) tickLeader() {
 	switch deadline := n.leadership.transferDeadline; {
 	case deadline != 0 && n.uptime >= deadline:
 		n.stepDown("the leadership transfer timed out")
-	case !n.isDiskHealthy() && n.hasQuorumWithout(n.name, n.membership.GetVoters()):
+	case !n.isDiskHealthy() && n.hasQuorumWithout(n.name, n.membership.GetVoters(), Survey{}):
 		n.stepDown("the disk is stalled or failing")
 	case deadline == 0 && !n.clock.isTrusted && n.TransferLeadership("") != nil && n.isReady():
 		// An unready leader stays, since it may be the only one that can bring a
@@ -93,17 +93,6 @@ func (n *Node) broadcastResignation(term uint64) {
 	header := n.newHeader()
 	header.Body = &consensuspb.Header_Resignation{Resignation: &consensuspb.Resignation{Term: term}}
 	n.broadcast(header)
-}
-
-// hasQuorumWithout reports whether a majority of voters is healthy without excluded.
-func (n *Node) hasQuorumWithout(excluded string, voters []string) bool {
-	healthyCount := 0
-	for _, name := range voters {
-		if status := n.getMemberStatus(name); name != excluded && status.Standing == StandingActive && status.DiskHealthy {
-			healthyCount++
-		}
-	}
-	return healthyCount >= computeMajority(len(voters))
 }
 
 // TransferLeadership starts to hand leadership to target, or to the most up-to-date

@@ -122,8 +122,8 @@ const (
 )
 
 // ChangeMembership works toward a change, and reports whether it is in force. Call it
-// repeatedly until it is. A promotion waits until the learner has caught up.
-func (n *Node) ChangeMembership(change MembershipChange, name string) (isDone bool, err error) {
+// repeatedly, with one survey, until it is. A promotion waits until the learner has caught up.
+func (n *Node) ChangeMembership(change MembershipChange, name string, survey Survey) (isDone bool, err error) {
 	if !n.isLeader() {
 		return false, ErrNotLeader
 	}
@@ -138,7 +138,10 @@ func (n *Node) ChangeMembership(change MembershipChange, name string) (isDone bo
 		return n.writes.durableCommit >= n.membership.GetIndex(), nil
 	case change == PromoteLearner && !n.isCaughtUp(name):
 		return false, nil
-	case !n.hasQuorumWithout("", next.Voters):
+	case n.hasQuorumWithout("", next.Voters, survey):
+	case !n.isSurveyOver(survey):
+		return false, nil
+	default:
 		return false, fmt.Errorf("voters=%q would lack a healthy majority: %w", next.Voters, ErrUnsafe)
 	}
 	context, err := proto.Marshal(next)

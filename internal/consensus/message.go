@@ -50,6 +50,7 @@ func (n *Node) Step(message Message) {
 		return
 	}
 	peer, header := n.peers.getPeer(message.From), message.Header
+	peer.isOutdated = peer.isOutdated || header.GetIncarnation() != peer.header.GetIncarnation()
 	switch body := header.GetBody().(type) {
 	case *consensuspb.Header_Ping:
 		n.learnMembership(body.Ping.GetMembership())
@@ -59,7 +60,7 @@ func (n *Node) Step(message Message) {
 		n.acceptPong(peer, header, body.Pong)
 	case *consensuspb.Header_Resignation:
 		if n.isFromCurrentGeneration(header) && body.Resignation.GetTerm() == n.state.Term {
-			n.ReportPeerDown(message.From)
+			n.suspectLeader(message.From)
 		}
 	default:
 		if n.acceptsRaftMessage(message) {

@@ -28,6 +28,8 @@ type peer struct {
 	header  *consensuspb.Header
 	pong    *consensuspb.Pong
 	heardAt time.Duration
+	// isOutdated says that the peer has probably stopped or restarted since that answer.
+	isOutdated bool
 	// roundTrip is an estimate that falls at once and rises slowly.
 	roundTrip time.Duration
 	clock     clockSample
@@ -65,7 +67,9 @@ func (p *peer) getLastPosition() Position {
 	return Position{Index: p.pong.GetLastIndex(), Term: p.pong.GetLastTerm()}
 }
 
-func (n *Node) isReachable(p *peer) bool { return p.pong != nil && n.uptime-p.heardAt < peerTimeout }
+func (n *Node) isSilent(p *peer) bool { return p.pong == nil || n.uptime-p.heardAt >= peerTimeout }
+
+func (n *Node) isReachable(p *peer) bool { return !n.isSilent(p) && !p.isOutdated }
 
 // isHealthy reports whether a peer is reachable and counts toward a majority.
 func (n *Node) isHealthy(p *peer) bool {
@@ -135,6 +139,7 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 		roundTrip = from.roundTrip + min(roundTrip-from.roundTrip, pingInterval)/8
 	}
 	from.header, from.pong, from.heardAt, from.roundTrip = header, pong, n.uptime, min(roundTrip, electionTimeout)
+	from.isOutdated = false
 	from.clock.record(pong.GetWallUnixNanoseconds(), sentAt, now.Monotonic)
 	if !n.clock.isTrusted {
 		n.checkClock(now)
@@ -148,6 +153,11 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 // leader, the election starts without waiting for a timeout. A false report is
 // harmless, since replicas that still hear the leader refuse pre-votes.
 func (n *Node) ReportPeerDown(name string) {
+	n.peers.getPeer(name).isOutdated = true
+	n.suspectLeader(name)
+}
+
+func (n *Node) suspectLeader(name string) {
 	if name == n.leader && !n.isLeader() {
 		n.abandonLeader()
 		n.advance()

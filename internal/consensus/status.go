@@ -1,7 +1,5 @@
 package consensus
 
-import "fmt"
-
 // Standing is a replica's progress through the restart rule (see recovery.go).
 type Standing uint8
 
@@ -92,16 +90,4 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 	}
 	return status
-}
-
-// CheckRestart returns an error that wraps ErrUnsafe unless a majority of the voters
-// is active without the named server. Such a majority both keeps the group
-// available and can confirm the server afterwards.
-func (n *Node) CheckRestart(name string) error {
-	voters := n.newestMembership.GetVoters()
-	if len(voters) > 0 && !isVoter(n.newestMembership, name) || n.hasQuorumWithout(name, voters) {
-		return nil
-	}
-	return fmt.Errorf("restart %s: group %d needs %d other active voters among %q: %w",
-		name, n.config.Group, computeMajority(len(voters)), voters, ErrUnsafe)
 }

@@ -76,7 +76,7 @@ func (g *Group) closeWhenUnreachable(ctx context.Context, conn net.Conn, peerNam
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer conn.Close()
-		_ = g.pollUntilDone(ctx, func(node *Node) (bool, error) { return !node.isReachable(node.peers.getPeer(peerName)), nil })
+		_ = g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.isSilent(node.peers.getPeer(peerName)), nil })
 	}()
 	return cancel
 }

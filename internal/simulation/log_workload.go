@@ -132,7 +132,7 @@ func (w *logWorkload) changeMembership(time.Duration) func() {
 			change, name = consensus.PromoteLearner, server.name
 		}
 	}
-	leader.server.process.Run(func() { _, _ = leader.ChangeMembership(change, name) })
+	leader.server.process.Run(func() { _, _ = leader.ChangeMembership(change, name, consensus.Survey{}) })
 	return func() {}
 }
 

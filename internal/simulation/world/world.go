@@ -11,6 +11,9 @@ import (
 	"time"
 )
 
+// maxPendingEvents turns a message storm into a violation before it exhausts memory.
+const maxPendingEvents = 100_000
+
 // World owns virtual time and the only source of randomness.
 type World struct {
 	Random *rand.Rand
@@ -53,7 +56,9 @@ func (w *World) Now() time.Duration { return w.now }
 
 // Schedule runs action after delay. Actions due at the same time keep their order.
 func (w *World) Schedule(delay time.Duration, action func()) {
-	w.eventCount++
+	if w.eventCount++; len(w.events) > maxPendingEvents {
+		w.Failf("more than %d events are pending: messages are multiplying", maxPendingEvents)
+	}
 	heap.Push(&w.events, &event{at: w.now + max(delay, 0), sequence: w.eventCount, action: action})
 }
 

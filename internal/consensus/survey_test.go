@@ -1,0 +1,41 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+)
+
+// TestRedundancyIsNotReducedOnOldAnswers has c fail in a way that the leader cannot have
+// noticed yet, and then asks to restart or remove b.
+func TestRedundancyIsNotReducedOnOldAnswers(t *testing.T) {
+	operations := map[string]func(*Node, Survey) (bool, error){
+		"restart": func(leader *Node, survey Survey) (bool, error) { return leader.CheckRestart("b", survey) },
+		"removal": func(leader *Node, survey Survey) (bool, error) {
+			return leader.ChangeMembership(RemoveMember, "b", survey)
+		},
+	}
+	for name, attempt := range operations {
+		for failure, expectedErr := range map[string]error{"none": nil, "silence": ErrUnsafe, "empty disk": ErrUnsafe} {
+			g := newManualGroup(t, "a", "b", "c")
+			if failure == "empty disk" {
+				requireNoError(t, g.fs.RemoveAll("c"))
+				g.startNode("c")
+			}
+			leader := g.nodes["a"]
+			survey := leader.BeginSurvey()
+			isDone, err := attempt(leader, survey)
+			for range 2 * surveyTimeout / TickInterval {
+				if isDone || err != nil {
+					break
+				}
+				g.deliverMessages(func(message Message) bool { return failure != "silence" || message.To != "c" })
+				g.now += TickInterval
+				leader.Tick()
+				isDone, err = attempt(leader, survey)
+			}
+			if !errors.Is(err, expectedErr) || isDone != (expectedErr == nil) {
+				t.Errorf("%s with failure %q: isDone = %v, error = %v; expected error %v", name, failure, isDone, err, expectedErr)
+			}
+		}
+	}
+}
