@@ -83,9 +83,9 @@ class Cluster:
         self.send_signal([name], signal.SIGCONT)
 
     def wipe_data(self, name: str, pattern: str = "*") -> None:
-        for path in list(self.get_data_directory(name).glob(pattern)):
-            # The jobs of a killed agent may still be exiting, and so writing.
-            wait_until(lambda: subprocess.run(["rm", "-rf", path], check=False).returncode == 0, 5)  # noqa: B023
+        command = ["rm", "-rf", *map(str, self.get_data_directory(name).glob(pattern))]
+        # The jobs of a killed agent may still be exiting, and so writing.
+        wait_until(lambda: subprocess.run(command, check=False).returncode == 0, 5)
 
     def roll_back_data(self, name: str, pattern: str = "*") -> None:
         """Replaces the paths that match pattern by those that save_data copied."""

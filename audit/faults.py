@@ -1,9 +1,12 @@
 """Fault sequences. Each stays within the conditions of docs/guarantees.md, and ends with every process running."""
 
+import operator
 import random
 import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from api import OPERATOR, CallError, Client, Json
 from cluster import Cluster, wait_until
@@ -38,6 +41,9 @@ class Injector:
         except CallError:
             return False
         return is_converged and all(cell["state"] == "CELL_STATE_READY" for cell in cells)
+
+    def may_restart(self, server: str) -> bool:
+        return self.cluster.run_command("cluster", "check-restart", server).returncode == 0
 
     def choose_minority(self) -> list[str]:
         """Returns the leader of a random shard, and as many other servers as the quorum can spare."""
@@ -115,7 +121,8 @@ class Injector:
     def inject_wipe_every_server_in_turn(self) -> None:
         """Trusts check-restart alone to say when the next disk may go."""
         for name in self.cluster.servers:
-            wait_until(lambda: self.cluster.run_command("cluster", "check-restart", name).returncode == 0, 30)  # noqa: B023
+            if not wait_until(partial(self.may_restart, name), RECOVERY_TIMEOUT_SECONDS):
+                return
             self.cluster.kill_processes([name])
             self.cluster.wipe_data(name)
             self.cluster.start_processes([name])
@@ -234,6 +241,35 @@ class Injector:
         self.run_command("cluster", "pause")
         self.restart_processes([*self.choose_minority(), *self.choose_agents(1)], 5)
         self.run_command("cluster", "resume")
+
+    def inject_move_replicas(self) -> None:
+        """Shrinks a shard, and grows it again while a joining server restarts."""
+        shard = self.random.choice(self.get_shards())
+        command = ["cluster", "set-replicas", "--shard", str(shard.get("shard", 0))]
+        servers = self.random.sample(shard["desiredReplicas"], len(shard["desiredReplicas"]))
+        self.run_command(*command, *servers[: max(2, len(servers) - 2)])
+        with ThreadPoolExecutor() as pool:
+            growth = pool.submit(self.run_command, *command, *servers)
+            time.sleep(self.random.uniform(0, 0.5))
+            self.restart_processes(servers[-1:], 0.5)
+            growth.result()
+
+    def inject_add_shard(self) -> None:
+        self.run_command("cluster", "add-shard", str(len(self.get_shards())), *self.cluster.servers)
+
+    def inject_overlapping_faults(self) -> None:
+        """Each round plays a fault of the servers, one of the agents, and drains, all at once."""
+        server_faults = [self.inject_kill_servers, self.inject_roll_back_servers, self.inject_cut_during_failover]
+        agent_faults = [
+            self.inject_kill_every_agent_repeatedly,
+            self.inject_pause_agents_until_fenced,
+            self.inject_kill_agents,
+        ]
+        self.random.shuffle(agent_faults)
+        for faults in zip(server_faults, agent_faults, [self.inject_abort_drains] * 3, strict=True):
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(operator.call, faults))
+            wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
 
 
 FAULT_NAMES = [name.removeprefix("inject_") for name in vars(Injector) if name.startswith("inject_")]

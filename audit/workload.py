@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 
 from api import OPERATOR, RETRYABLE_CODES, CallError, Client, Json
@@ -49,7 +50,7 @@ class Workload:
         self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(2)]
         actions: list[Callable[[], None]] = [self.submit_filler, self.race_request] * 6 + [self.read_cells]
         for job, count in CANARY_COUNTS.items():
-            actions += [lambda job=job: self.run_canary(job)] * count  # type: ignore[misc]
+            actions += [partial(self.run_canary, job)] * count
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
         for thread in self.observers + self.submitters:
             thread.daemon = True
