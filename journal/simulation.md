@@ -33,15 +33,22 @@ memory alive that the collector ran almost continuously. With `SetGCPercent(2000
 | 23 of 2,000 | A cut that fenced a non-suspendable job and rejected it in one step raised the epoch of a finished task. The ledger refused the whole transaction, and with it the lower limit. |
 | 309 of 2,000 | A job whose cell was lost after its deadline was committed as deferred, and rejected only by a later transaction. |
 | 16 of 1,000 | The fix for that: a move that only saves state, for a task with no time left, dropped the state tree of the checkpoint that it was acknowledging. The ledger refused the handoff. |
-| 2 of 50,000 | A job that finished its work in the instant in which its move was admitted crashed the agent with a nil pointer. |
+| 4 of 50,000 | A job that finished its work in the instant in which its move was admitted crashed the agent with a nil pointer. |
+| 1 of 50,000 | A wiped follower rejects an append that it once acknowledged, and etcd/raft repeats that append at once. The loop lasted only until the follower's next ping, but with duplicated packets it grew exponentially: the run never ended and reached 35 GB. The leader now drops such rejections, and the simulation reports a message storm as a violation. |
 
 The third was first seen by a periodic check, in 6 of 2,000 seeds. Checking each transaction instead raised that to 309.
 
-It found nothing in consensus: 122,000 seeds of the log workload passed at the first attempt. That was suspicious
+It found no safety bug in consensus: 122,000 seeds of the log workload passed at the first attempt. That was suspicious
 enough to test the simulation. Removing the restart rule, the catch-up, the limit on a heartbeat's commit index or
 the clock check each fails within the quick set of 300 seeds. Removing the second round of vote verification does
 not: it needs a vote, a rollback, a confirmation and a catch-up inside one election. The model checker finds that
 case, and it has a scripted test.
+
+## What it missed
+
+The check that a server is safe to restart trusted a peer's status for 2 s. An independent test on real processes wiped
+one server and was told at once that the next was safe. The simulation never asks that question: its injector decides
+from the true state when data may be lost. The check now counts only answers to a ping sent after the request.
 
 ## False alarms
 

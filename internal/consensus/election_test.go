@@ -95,3 +95,30 @@ func TestVoteOfRestartedReplicaDoesNotCount(t *testing.T) {
 		}
 	}
 }
+
+// TestLeaderDoesNotSpinOnShrunkenLog withholds the pongs from which a wiped replica
+// would learn that it must request a new term. Meanwhile it rejects every append.
+func TestLeaderDoesNotSpinOnShrunkenLog(t *testing.T) {
+	const tickCount, maxAppendCount = 30, 30
+	g := newManualGroup(t, "a", "b", "c")
+	requireNoError(t, g.fs.RemoveAll("c"))
+	g.startNode("c")
+	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	appendCount := 0
+	for range tickCount {
+		g.now += TickInterval
+		for _, name := range g.names {
+			g.nodes[name].Tick()
+		}
+		g.deliverMessages(func(message Message) bool {
+			if message.To == "c" && message.Raft.GetType() == raftpb.MsgApp {
+				appendCount++
+				return appendCount <= maxAppendCount
+			}
+			return message.To != "c" || !message.Header.GetPong().GetLeading() || g.nodes["c"].peers.getPeer("a").pong == nil
+		})
+	}
+	if appendCount == 0 || appendCount > maxAppendCount {
+		t.Errorf("appendCount = %d in %d ticks, expected 1 to %d", appendCount, tickCount, maxAppendCount)
+	}
+}

@@ -91,6 +91,12 @@ func (n *Node) stepPeerMessage(message Message) {
 		} else if len(request.GetEntries()) > 0 && n.isApplyLagging() {
 			return
 		}
+	case raftpb.MsgAppResp:
+		// A follower whose log has shrunk rejects what it once acknowledged. Raft would
+		// repeat the same append at once, forever; the follower requests a new term instead.
+		if request.GetReject() && request.GetTerm() == n.state.Term && request.GetIndex() <= n.getMatchIndex(message.From) {
+			return
+		}
 	case raftpb.MsgVote:
 		if request.GetTerm() <= n.recovery.voteBarrier {
 			return
