@@ -16,19 +16,23 @@ import (
 // DefaultTaskRetention applies when the policy sets none.
 const DefaultTaskRetention = 30 * 24 * time.Hour
 
-// minimumExpiredKeys is how many more keys a write may delete than it schedules for deletion.
-const minimumExpiredKeys = 8192
+const (
+	// minimumExpiredKeys is how many more keys a write may delete than it schedules for deletion.
+	minimumExpiredKeys = 8192
+	// expiryRowBytes is the size at which a row takes no more tasks.
+	expiryRowBytes = 256 << 10
+)
 
 func getRetention(policy *ledgerpb.Policy) int64 {
 	return cmp.Or(policy.TaskRetention, DefaultTaskRetention.Milliseconds())
 }
 
 // expiryTable deletes a finished task's rows one retention after it finished.
-// Each row of the table lists the keys of the tasks that finished in one
-// second of one write, so expiry reads nothing else.
+// Each row of the table lists the keys of tasks that finished in one second of
+// one write, so expiry reads no task. One prefix stands for a task's decisions.
 type expiryTable struct {
-	// newKeys holds the lists of the write in progress, by time.
-	newKeys     map[int64][]byte
+	// newRows holds the lists of the write in progress, by time.
+	newRows     map[int64][][]byte
 	newKeyCount int
 	// cursor precedes the first row, and skips the tombstones of earlier ones.
 	cursor []byte
@@ -41,30 +45,38 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, now int64) {
 	}
 	const second = 1000
 	now += second - now%second
-	if e.newKeys == nil {
-		e.newKeys = map[int64][]byte{}
+	if e.newRows == nil {
+		e.newRows = map[int64][][]byte{}
 	}
-	keys := protowire.AppendBytes(e.newKeys[now], makeRequestKey(task.Tenant, task.RequestId, task.Id))
-	keys = protowire.AppendBytes(keys, makeNumberKey(tableFinishedTasks, task.Id))
-	e.newKeyCount += 2
-	for version := uint64(1); version < task.Decision.GetVersion(); version++ {
-		keys = protowire.AppendBytes(keys, makeNumberKey(tableDecisions, task.Id, version))
+	lists := e.newRows[now]
+	if len(lists) == 0 || len(lists[len(lists)-1]) >= expiryRowBytes {
+		lists = append(lists, nil)
+		e.newRows[now] = lists
+	}
+	addKey := func(key []byte) {
+		lists[len(lists)-1] = protowire.AppendBytes(lists[len(lists)-1], key)
 		e.newKeyCount++
 	}
-	e.newKeys[now] = keys
+	addKey(makeRequestKey(task.Tenant, task.RequestId, task.Id))
+	addKey(makeNumberKey(tableFinishedTasks, task.Id))
+	if task.Decision.GetVersion() > 1 {
+		addKey(makeNumberKey(tableDecisions, task.Id))
+	}
 }
 
 // addRows completes the write that ends with the given sequence.
 func (e *expiryTable) addRows(rows *rowBuffer, sequence uint64) {
-	for finishTime, keys := range e.newKeys {
-		rows.put(makeNumberKey(tableExpiry, uint64(finishTime), sequence), keys)
+	for finishTime, lists := range e.newRows {
+		for part, keys := range lists {
+			rows.put(makeNumberKey(tableExpiry, uint64(finishTime), sequence, uint64(part)), keys)
+		}
 	}
-	clear(e.newKeys)
+	clear(e.newRows)
 	e.newKeyCount = 0
 }
 
 // deleteExpired deletes a bounded number of the tasks that finished before limitTime.
-func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime int64) error {
+func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime int64) (err error) {
 	if e.cursor == nil {
 		e.cursor = makeNumberKey(tableExpiry)
 	}
@@ -72,22 +84,41 @@ func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime in
 	if bytes.Compare(e.cursor, upperBound) >= 0 {
 		return nil
 	}
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: e.cursor, UpperBound: upperBound})
+	lists, err := db.NewIter(&pebble.IterOptions{LowerBound: e.cursor, UpperBound: upperBound})
 	if err != nil {
 		return err
 	}
-	remaining := 2*e.newKeyCount + minimumExpiredKeys
-	for iterator.First(); iterator.Valid() && remaining > 0; iterator.Next() {
-		e.cursor = bytes.Clone(iterator.Key())
+	defer func() { err = errors.Join(err, lists.Close()) }()
+	rowLimit := len(rows.rows) + 4*e.newKeyCount + minimumExpiredKeys
+	for lists.First(); lists.Valid() && len(rows.rows) < rowLimit; lists.Next() {
+		e.cursor = bytes.Clone(lists.Key())
 		rows.delete(e.cursor)
-		for keys := bytes.Clone(iterator.Value()); len(keys) > 0; remaining-- {
-			key, length := protowire.ConsumeBytes(keys)
-			if length < 0 {
-				return errors.Join(fmt.Errorf("expiry row %x: %w", e.cursor, protowire.ParseError(length)), iterator.Close())
-			}
-			rows.delete(key)
-			keys = keys[length:]
+		if err := deleteListedKeys(db, rows, bytes.Clone(lists.Value())); err != nil {
+			return fmt.Errorf("expiry row %x: %w", e.cursor, err)
 		}
 	}
-	return iterator.Close()
+	return nil
+}
+
+func deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte) (err error) {
+	decisions, err := db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, decisions.Close()) }()
+	for len(keys) > 0 && decisions.Error() == nil {
+		key, length := protowire.ConsumeBytes(keys)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		if keys = keys[length:]; !bytes.HasPrefix(key, []byte{tableDecisions}) {
+			rows.delete(key)
+			continue
+		}
+		decisions.SetBounds(key, makeUpperBound(key))
+		for decisions.First(); decisions.Valid(); decisions.Next() {
+			rows.delete(bytes.Clone(decisions.Key()))
+		}
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ const (
 	tableAudit         = 't' // time, sequence -> AuditEntry
 	tableUsage         = 'u' // tenant -> Usage
 	tableFeed          = 'w' // last sequence -> Batch
-	tableExpiry        = 'x' // time, sequence -> the keys to delete one retention after time
+	tableExpiry        = 'x' // time, sequence, part -> the keys to delete one retention after time
 )
 
 const numberBytes = 8
@@ -73,9 +73,11 @@ func parseLastNumber(key []byte) uint64 {
 	return binary.BigEndian.Uint64(key[len(key)-numberBytes:])
 }
 
-// makeUpperBound returns the first key after those with the given prefix,
-// which is a table or ends with a name.
+// makeUpperBound returns the first key after those with the given prefix, which begins with a table.
 func makeUpperBound(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
 	bound := bytes.Clone(prefix)
 	bound[len(bound)-1]++
 	return bound

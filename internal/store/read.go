@@ -98,17 +98,21 @@ func (s *Store) FindObject(id uint64) (*ledgerpb.Object, error) {
 
 // ListDecisions returns the decisions of a task that FindTask returned, oldest first.
 func (s *Store) ListDecisions(task *ledgerpb.Task) ([]*ledgerpb.Decision, error) {
-	var decisions []*ledgerpb.Decision
-	for version := uint64(1); version < task.Decision.GetVersion(); version++ {
-		decision := &ledgerpb.Decision{}
-		// If a version is missing, the task has expired since it was read.
-		if found, err := s.readRecord(makeNumberKey(tableDecisions, task.Id, version), decision); !found {
-			return nil, err
-		}
-		decisions = append(decisions, decision)
+	if task.Decision == nil {
+		return nil, nil
 	}
-	if task.Decision != nil {
-		decisions = append(decisions, task.Decision)
+	// The versions have a gap if the ledger was restored from a backup.
+	var decisions []*ledgerpb.Decision
+	err := s.scanRows(makeNumberKey(tableDecisions, task.Id), nil, func(key, value []byte) (bool, error) {
+		if parseLastNumber(key) >= task.Decision.Version {
+			return false, nil
+		}
+		decisions = append(decisions, &ledgerpb.Decision{})
+		return true, s.decodeRecord(key, value, decisions[len(decisions)-1])
+	})
+	// Without its first version, the task has expired since it was read.
+	if decisions = append(decisions, task.Decision); err != nil || decisions[0].Version != 1 {
+		return nil, err
 	}
 	return decisions, nil
 }

@@ -183,6 +183,44 @@ func TestDecisionsAreListedOldestFirst(t *testing.T) {
 	}
 }
 
+// A restore from a backup makes the version jump by millions.
+func TestGapInVersionsCostsNothingAndHidesNothing(t *testing.T) {
+	f := openFixture(t, Config{})
+	for range 0xff - 1 {
+		f.commit(&ledgerpb.Transaction{})
+	}
+	restored := proto.CloneOf(f.putTask("a", "x", pending))
+	f.putTask("a", "neighbor", pending)
+	f.putTask("a", "neighbor", pending)
+	restored.Decision.Version += 1 << 40
+	f.commit(&ledgerpb.Transaction{Tasks: []*ledgerpb.Task{restored}})
+	f.putTask("a", "x", succeeded)
+
+	var versions []uint64
+	for _, decision := range must(f.ListDecisions(f.findTask("a", "x"))) {
+		versions = append(versions, decision.Version)
+	}
+	if expected := []uint64{1, 1<<40 + 1, 1<<40 + 2}; !slices.Equal(versions, expected) {
+		t.Errorf("versions = %v, expected %v", versions, expected)
+	}
+	f.now += 2 * DefaultTaskRetention.Milliseconds()
+	if f.commit(&ledgerpb.Transaction{}); f.countRows(tableDecisions) != 1 {
+		t.Errorf("%d decisions remain after the expiry, expected only the neighbor's", f.countRows(tableDecisions))
+	}
+}
+
+func TestExpiryRowsAreBounded(t *testing.T) {
+	var table expiryTable
+	var rows rowBuffer
+	for id := range uint64(4 * expiryRowBytes / 20) {
+		table.addTask(&ledgerpb.Task{Id: id, Tenant: "a", RequestId: "x"}, 0)
+	}
+	table.addRows(&rows, 1)
+	if len(rows.rows) < 4 || slices.ContainsFunc(rows.rows, func(r row) bool { return len(r.value) > expiryRowBytes+100 }) {
+		t.Errorf("got %d rows, expected at least 4 of at most %d bytes", len(rows.rows), expiryRowBytes)
+	}
+}
+
 func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	const retention = 60_000
 	f := openFixture(t, Config{})
