@@ -61,10 +61,13 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 	accepted := &acceptedTransfer{route: route}
 	err = c.transport.Accept(context.WithValue(a.ctx, acceptedTransferKey{}, accepted), route.SourceCell, meteredConnection{connection, c})
 	c.update(func(int64) {
-		if accepted.access.Write {
-			c.core.EndPush(uint64(accepted.access.Object))
-		} else if errors.Is(err, checkpoint.ErrCorrupt) || errors.Is(err, checkpoint.ErrNotFound) {
-			c.core.SuspectObject(uint64(accepted.access.Object))
+		switch id := uint64(accepted.access.Object); {
+		case accepted.access.Write:
+			c.core.EndPush(id)
+		case errors.Is(err, checkpoint.ErrCorrupt):
+			c.core.SuspectObject(id)
+		case errors.Is(err, checkpoint.ErrNotFound):
+			c.core.RecheckObject(id)
 		}
 	})
 	return err

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -140,11 +142,18 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 		}
 	}
 	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
-	if w.instance, err = jobDriver.Start(ctx, w.job); err != nil {
+	if w.instance, err = jobDriver.Start(ctx, w.job); isExhaustion(err) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
 	}
 	c.reachPoint(ctx, fault.PointStarted, w.arrival)
 	return restored, nil
+}
+
+// isExhaustion reports whether err is a lack of this machine's resources, which is no fault of a job.
+func isExhaustion(err error) bool {
+	return slices.ContainsFunc([]error{unix.ENOSPC, unix.ENOMEM, unix.EMFILE, unix.EAGAIN}, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Content) (restored *ledgerpb.Content, err error) {

@@ -59,3 +59,11 @@ func (c *Cell) SuspectObject(objectID uint64) {
 		c.suspectObject(o)
 	}
 }
+
+// RecheckObject records that a read of the object has missed a version, which
+// may only have been superseded.
+func (c *Cell) RecheckObject(objectID uint64) {
+	if o := c.findObject(objectID); o != nil && o.isHeld {
+		c.invalidateCheck(o)
+	}
+}

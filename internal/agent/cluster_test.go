@@ -1,0 +1,86 @@
+package agent_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+)
+
+func mustSucceed(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func chooseFreeAddress(t *testing.T) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	mustSucceed(t, err)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func corruptPacks(t *testing.T, storeDirectory string) {
+	paths, err := filepath.Glob(filepath.Join(storeDirectory, "*", "*.pack"))
+	mustSucceed(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		mustSucceed(t, err)
+		content[20] ^= 1
+		mustSucceed(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.NewShape(3, 1))
+	_, err := cluster.Tenant.Submit(t.Context(), "job", &umbrav1.TaskSpec{
+		PowerWatts: 10, Duration: durationpb.New(100 * time.Millisecond), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
+		StateBytes: 1 << 16, Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
+	})
+	mustSucceed(t, err)
+	_, err = cluster.Tenant.Wait(t.Context(), "", "job", nil)
+	mustSucceed(t, err)
+
+	process := cluster.FindProcess("p1-c0")
+	process.Kill()
+	storeDirectory := filepath.Join(process.DataDirectory, "cells", "p1-c0", "store")
+	listed, err := checkpoint.NewStore(storeDirectory).ListObjects()
+	if mustSucceed(t, err); len(listed) != 1 {
+		t.Fatalf("stored objects = %v, expected the job's result", listed)
+	}
+	isIntact := func() bool { return checkpoint.NewStore(storeDirectory).Scrub(t.Context(), listed[0]) == nil }
+	if corruptPacks(t, storeDirectory); isIntact() {
+		t.Fatal("the copy is intact after its packs were changed")
+	}
+	mustSucceed(t, os.Mkdir(filepath.Join(storeDirectory, "999999"), 0o700))
+	metricsAddress := chooseFreeAddress(t)
+	process.Argv = append(process.Argv, "--scrub-interval", "500ms", "--metrics-listen", metricsAddress)
+	mustSucceed(t, process.Start(t.Context()))
+
+	clustertest.WaitUntil(t, "the copy is repaired, and nothing else is stored", func() bool {
+		ids, _ := checkpoint.NewStore(storeDirectory).ListObjects()
+		return slices.Equal(ids, listed) && isIntact()
+	})
+	clustertest.WaitUntil(t, "the metrics count a fetch", func() bool {
+		response, err := http.Get("http://" + metricsAddress + "/metrics")
+		mustSucceed(t, err)
+		defer response.Body.Close()
+		text, err := io.ReadAll(response.Body)
+		mustSucceed(t, err)
+		return strings.Contains(string(text), `umbra_agent_operation_duration_seconds_count{operation="fetch",status="ok"}`)
+	})
+}
