@@ -71,6 +71,9 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	switch {
 	case isBooked(task):
 		w.alarm = task.Reservation[0].Start - startLead
+		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.alarm {
+			p.setRetry(w, earliestStart)
+		}
 	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
 		// The move ends in a new record, by a transfer or an abort.
 		w.alarm = Never
@@ -203,7 +206,12 @@ func (p *Planner) retryWaiters(now int64) {
 }
 
 func (p *Planner) retryWaiter(now int64, w *waiter) {
-	p.effort++
+	if p.effort++; isBooked(w.task) {
+		// Its earliest start has come, so free load may now pull it forward.
+		p.setRetry(w, Never)
+		p.setTier(w, tierWithinShare)
+		return
+	}
 	p.scheduleRetry(now, w)
 	task := copyTask(w.task)
 	if ledger.IsStarted(task) {

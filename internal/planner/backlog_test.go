@@ -134,3 +134,13 @@ func TestPausedAdmissionDefersUntilResumed(t *testing.T) {
 	s.setPolicy(&pb.Policy{})
 	s.expectDecision("a", accepted, "WITHIN_BUDGET")
 }
+
+func TestReservationAfterEarliestStartIsPulledForward(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("first", 1800, minute, minute+second)
+	s.submit("later", 100, minute, hour, func(spec *pb.Spec) { spec.EarliestStart = s.now + 5*second })
+	s.advance(10 * second)
+
+	s.cancel("first")
+	s.expectStatus("later", pb.Status_STATUS_STARTED)
+}

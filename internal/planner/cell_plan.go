@@ -13,6 +13,9 @@ import (
 // maxRoomRounds bounds how often makeRoom fits a task again around the holders that could not yield.
 const maxRoomRounds = 3
 
+// maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
+const maxPostponedVersion = 16
+
 // cellPlan is a draft of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
 // free load. The draft resolves it in order of harm:
@@ -163,7 +166,8 @@ func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limi
 		isOutranked := h.rank < rank && (rank == classCritical || h.rank == classOverShare)
 		hasRunLess := ledger.EstimateWorkDone(h.task, now)/h.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
 		h.canLose = canEvict && (isOutranked || isPeerOrLower && h.rank != classCritical && hasRunLess)
-		h.canYield = h.canLose || isPeerOrLower && !h.task.Spec.ForbidSuspension && h.slack > minRun
+		isSpared := h.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
+		h.canYield = h.canLose || isPeerOrLower && !h.task.Spec.ForbidSuspension && h.slack > minRun && !isSpared
 	default:
 		h.canLose = canEvict && (h.rank < rank || task.StartedAt != 0 && h.rank != classCritical)
 		h.canYield = h.canLose

@@ -100,9 +100,8 @@ func decideWithCause(now int64, task *ledgerpb.Task, why cause) {
 	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES
 	if change := decision.Changes[0]; why.reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
 		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
-		dirtyBytes := computeDirtyBytes(task.Spec)
 		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
-		decision.Requested, decision.Available = dirtyBytes*1000/change.Requested, dirtyBytes*1000/change.Granted
+		decision.Requested, decision.Available = computePeriodicRate(task.Spec, change.Requested), computePeriodicRate(task.Spec, change.Granted)
 	}
 }
 

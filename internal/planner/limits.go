@@ -24,18 +24,20 @@ const (
 	// continue for rampLookahead. Closer ones than minRampInterval count as that far apart.
 	minRampInterval = 500
 	maxRampInterval = 3_000
-	rampLookahead   = 3_000
+	rampLookahead   = 4_000
 )
 
 // fallbackPercent of the rated limits, which is what an eclipse leaves, binds a cell with stale telemetry.
 const fallbackPercent = 65
 
+// restoreTimes holds, for each limit, the time before which an unforecast rise has no effect.
+type restoreTimes struct{ power, heat int64 }
+
 // cutHistory remembers when a cell's limits last fell below their forecast, and how fast they are falling.
 type cutHistory struct {
-	// lastFallAt is when the observed limits last fell, forecast or not.
-	lastFallAt int64
-	lastCutAt  int64
-	lastCut    timeline.Load
+	restoreAt restoreTimes
+	lastCutAt int64
+	lastCut   timeline.Load
 	// headroom is the further fall that is expected until headroomExpiry.
 	headroom       timeline.Load
 	headroomExpiry int64
@@ -46,10 +48,13 @@ func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
 	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
 		return
 	}
-	if cell.Telemetry.PowerLimit < old.Telemetry.GetPowerLimit() || cell.Telemetry.HeatLimit < old.Telemetry.GetHeatLimit() {
-		h.lastFallAt = now
-	}
 	fall := findLimit(old.Limits, now).Minus(findLimit(cell.Limits, now))
+	if fall.Power > 0 || cell.Telemetry.PowerLimit < old.Telemetry.GetPowerLimit() {
+		h.restoreAt.power = now + restoreDelay
+	}
+	if fall.Heat > 0 || cell.Telemetry.HeatLimit < old.Telemetry.GetHeatLimit() {
+		h.restoreAt.heat = now + restoreDelay
+	}
 	if fall = (timeline.Load{Power: max(0, fall.Power), Heat: max(0, fall.Heat)}); fall == (timeline.Load{}) {
 		return
 	}
@@ -61,7 +66,7 @@ func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
 		}
 		h.headroomExpiry = now + interval*3/2
 	}
-	h.lastFallAt, h.lastCutAt, h.lastCut = now, now, fall
+	h.lastCutAt, h.lastCut = now, fall
 }
 
 // getHeadroom returns the load that new profiles leave free because the limits are still falling.
@@ -111,8 +116,8 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		previous := record.Limits
 		record.Telemetry = advanceObservation(now, publication, previous)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if cell != nil && now < cell.cut.lastFallAt+restoreDelay {
-			record.Limits = delayRise(record.Limits, previous, cell.cut.lastFallAt+restoreDelay)
+		if cell != nil && now < max(cell.cut.restoreAt.power, cell.cut.restoreAt.heat) {
+			record.Limits = delayRise(record.Limits, previous, cell.cut.restoreAt)
 		}
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
@@ -152,11 +157,12 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 	return append([]*ledgerpb.LimitStep{present}, forecast...)
 }
 
-// delayRise returns limits, kept at or below previous until the time end.
-func delayRise(limits, previous []*ledgerpb.LimitStep, end int64) []*ledgerpb.LimitStep {
-	starts := []int64{end}
+// delayRise returns limits, each kept at or below previous until its restore time.
+func delayRise(limits, previous []*ledgerpb.LimitStep, restoreAt restoreTimes) []*ledgerpb.LimitStep {
+	now, end := limits[0].Start, max(restoreAt.power, restoreAt.heat)
+	starts := []int64{max(now, restoreAt.power), max(now, restoreAt.heat)}
 	for _, step := range slices.Concat(limits, previous) {
-		starts = append(starts, max(step.Start, limits[0].Start))
+		starts = append(starts, max(now, step.Start))
 	}
 	slices.Sort(starts)
 	var delayed []*ledgerpb.LimitStep
@@ -164,10 +170,12 @@ func delayRise(limits, previous []*ledgerpb.LimitStep, end int64) []*ledgerpb.Li
 		if start > end {
 			break
 		}
-		limit := findLimit(limits, start)
-		if start < end {
-			ceiling := findLimit(previous, start)
-			limit = timeline.Load{Power: min(limit.Power, ceiling.Power), Heat: min(limit.Heat, ceiling.Heat)}
+		limit, ceiling := findLimit(limits, start), findLimit(previous, start)
+		if start < restoreAt.power {
+			limit.Power = min(limit.Power, ceiling.Power)
+		}
+		if start < restoreAt.heat {
+			limit.Heat = min(limit.Heat, ceiling.Heat)
 		}
 		delayed = appendLimit(delayed, start, limit)
 	}

@@ -143,3 +143,31 @@ func TestStaleTelemetryFallsBackButNotAtElection(t *testing.T) {
 	s.publish("p0-c0", 2000)
 	expectEqual(t, "power after a publication", s.sumPower("task"), 1800)
 }
+
+func TestFallingHeatLimitDoesNotDelayRiseOfPower(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 200)
+	s.submit("a", 1000, minute, hour)
+	for step, powerWatts := range []int64{200, 200, 200, 2000} {
+		s.advance(second)
+		publication := s.newPublication("p0-c0", powerWatts)
+		publication.Telemetry.HeatLimit -= int64(step) * watt
+		s.execute(newPublishCommand(publication))
+	}
+	expectEqual(t, "power", s.sumPower("a"), 1000)
+}
+
+func TestStrandedTaskWithStateWaitsForCutToEndBeforeMoving(t *testing.T) {
+	const wireTime = 8 * second
+	s := newTestShard(t, 2, 2)
+	s.submit("a", 1800, 10*minute, hour, onCell("p0-c0"), func(spec *pb.Spec) { spec.StateBytes = 100e6 })
+	s.advance(second)
+
+	s.publish("p0-c0", 1300)
+	s.advance(moveDelayFactor * wireTime * 9 / 10)
+	expectEqual(t, "move before the delay", s.tasks["a"].Move, nil)
+	s.advance(moveDelayFactor * wireTime * 3 / 2)
+	if move := s.tasks["a"].Move; move == nil || move.Reservation[0].Start < move.StartedAt+wireTime {
+		t.Errorf("move = %v, expected one whose reservation starts after the transfer", move)
+	}
+}

@@ -20,7 +20,7 @@ const Never = timeline.Forever
 // One Tick stops after an effort of tickEffort, which takes about a
 // millisecond. The unit is one profile fit.
 const (
-	tickEffort   = 2_000
+	tickEffort   = 1_000
 	commitEffort = 4
 )
 

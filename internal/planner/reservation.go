@@ -12,9 +12,9 @@ import (
 // waitlist until its booking lead, a share of its duration, before its expiry.
 // A longer lead is a better claim. See journal/booking.md.
 const (
-	bookingLeadPercent = 25
+	bookingLeadPercent = 20
 	// largeLeadFactor lengthens the lead of a large task, for which a cell must drain.
-	largeLeadFactor = 3
+	largeLeadFactor = 4
 	// lowLeadPercent shortens the lead of batch tasks and of tenants beyond their share.
 	lowLeadPercent = 60
 	// minShortBacklog waiters are a short backlog in any fleet, and so is one for each cell.
@@ -24,8 +24,13 @@ const (
 const (
 	// roomProbeCount bounds the cells on which one attempt tries to make room.
 	roomProbeCount = 8
+	// An urgent task may postpone others if it is at most displacingSizeClasses
+	// below a large one. A smaller one is not worth the new decisions.
+	displacingSizeClasses = 3
 	// A task displaces others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
+	// A stranded task waits moveDelayFactor times the wire time of its state before it moves.
+	moveDelayFactor = 10
 )
 
 // outlook is the result of an attempt to reserve a profile for a task.
@@ -98,8 +103,8 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 
 // considerDisplacement returns a draft that serves the task better than the
 // search's result, if the task is entitled to one. A task with precedence
-// postpones others to start sooner. A large or interrupted one does so only if
-// it is urgent and nothing else fits.
+// postpones others to start sooner. Any other does so only if it is urgent,
+// is interrupted or not small, and nothing else fits.
 func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
 	if s.best != nil {
@@ -113,7 +118,7 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 		return nil
 	}
 	isInterrupted := task.StartedAt != 0
-	if !hasPrecedence && (!isUrgent || !isInterrupted && !p.fleet.isLarge(task.Spec)) {
+	if !hasPrecedence && (!isUrgent || !isInterrupted && getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-displacingSizeClasses) {
 		return nil
 	}
 	plan := p.findRoom(s.now, task, rank, forcePostpone)
@@ -199,7 +204,11 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
 		return false
 	}
-	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now, p.listPreferredCells(task),
+	transferTime, isWorthwhile := p.assessTransfer(now, task)
+	if !isWorthwhile {
+		return false
+	}
+	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
 	for limit := forcePostpone; !found && limit <= forceEvict; limit++ {
 		if plan := p.findRoom(now, task, p.classify(task, owner), limit); plan != nil {
@@ -209,4 +218,19 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		}
 	}
 	return found && p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+}
+
+// assessTransfer returns when the state of a started task would have reached
+// another cell, and whether to send it now. A cut may end, so the task first
+// waits in proportion to the cost of the move, as far as its slack allows.
+func (p *Planner) assessTransfer(now int64, task *ledgerpb.Task) (transferTime int64, isWorthwhile bool) {
+	if !ledger.NeedsObject(task.Spec) {
+		return 0, true
+	}
+	custodian := p.custodian
+	platform, byteCount := custodian.findPlatformOf(task.Cell), custodian.estimateMoveBytes(task)
+	queued, deferredAt := custodian.measurePipeline(now, platform), task.Decision.DecidedAt
+	delay := min(moveDelayFactor*custodian.estimateTransferTime(task.Cell, byteCount), (computeLatestStart(task)-deferredAt)/4)
+	return custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount),
+		now+minRetryDelay > deferredAt+delay && !queued.isFull(platform.getBackplaneRate())
 }

@@ -1,0 +1,111 @@
+package evaluator
+
+import (
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// oneCell leaves customers 1,000 W.
+const oneCell = `{"type":"fleet","platforms":1,"cells_per_platform":1,"cell_power_watts":1200,"cell_heat_watts":1200,` +
+	`"safety_power_watts":200,"safety_heat_watts":200,"backplane_bits_per_second":1e8,"transfer_heat_watts":150}`
+
+func evaluateLines(t *testing.T, lines ...string) *Report {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "scenario.jsonl")
+	if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	report, err := Evaluate(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func expectNear(t *testing.T, name string, actual, expected float64) {
+	t.Helper()
+	if math.Abs(actual-expected) > 0.01*max(1, expected) {
+		t.Errorf("%s = %v, expected %v", name, actual, expected)
+	}
+}
+
+func TestOnlyTasksThatFinishInTimeCount(t *testing.T) {
+	report := evaluateLines(t, oneCell,
+		`{"at":0,"type":"submit","tenant":"t","request_id":"finished","power_watts":500,"duration_seconds":40,"deadline_seconds":50}`,
+		`{"at":0,"type":"submit","tenant":"t","request_id":"cancelled","power_watts":500,"duration_seconds":40,"deadline_seconds":50}`,
+		`{"at":20,"type":"cancel","tenant":"t","request_id":"cancelled"}`,
+		`{"at":60,"type":"submit","tenant":"t","request_id":"cut","power_watts":1000,"duration_seconds":20,"deadline_seconds":25}`,
+		`{"at":70,"type":"limit","targets":["p0"],"power_factor":0.5,"ramp_seconds":0,"notice_seconds":0}`,
+		`{"at":100,"type":"end"}`)
+
+	const budget = 70*1000 + 30*400
+	expectNear(t, "goodput in watt-seconds", report.GoodputWattSeconds, 500*40)
+	expectNear(t, "greedy watt-seconds", report.GreedyGoodput*report.Bound.WattSeconds, 500*40)
+	expectNear(t, "unfinished share of the budget", report.BudgetUse.Unfinished, (500*20+1000*10.0)/budget)
+	expectNear(t, "accepted finish share", report.AcceptedFinishShare, 0.5)
+}
+
+func TestGreedyBaselineAbandonsWorkThatThePlannerProtects(t *testing.T) {
+	report := evaluateLines(t, oneCell,
+		`{"at":0,"type":"submit","tenant":"t","request_id":"a","power_watts":1000,"duration_seconds":50,"deadline_seconds":55,"priority":"batch"}`,
+		`{"at":30,"type":"submit","tenant":"t","request_id":"b","power_watts":1000,"duration_seconds":10,"deadline_seconds":50}`,
+		`{"at":100,"type":"end"}`)
+
+	expectNear(t, "goodput", report.Goodput, 1)
+	expectNear(t, "greedy goodput", report.GreedyGoodput, 10.0/60)
+}
+
+// TestWaveMeetsGuardsAndRepeats runs a tenth of the fleet, whose goodput varies more with the seed than the whole fleet's.
+func TestWaveMeetsGuardsAndRepeats(t *testing.T) {
+	options := scenario.NewWaveOptions()
+	options.Fleet.Platforms, options.RequestsPerSecond = 4, 40
+	wave, err := scenario.GenerateWave(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	if err := wave.Write(&text); err != nil {
+		t.Fatal(err)
+	}
+	report, repeated := evaluateLines(t, text.String()), evaluateLines(t, text.String())
+
+	if report.Goodput < 0.92 || report.Goodput > 1 || report.Goodput < report.GreedyGoodput+0.03 {
+		t.Errorf("goodput = %v beside greedy %v, expected 0.92 to 1 and 0.03 more", report.Goodput, report.GreedyGoodput)
+	}
+	if report.OverdueTasks > 0 || report.AcceptedFinishShare < 0.99 || report.CriticalFinishShare < 0.99 || report.WindowsKeptShare < 0.95 {
+		t.Errorf("report = %+v, expected no overdue task, 99%% of accepted tasks finished and 95%% of windows kept", report)
+	}
+	use := report.BudgetUse
+	expectNear(t, "sum of the budget's shares", use.Finished+use.Unfinished+use.Padding+use.Unpublished+use.HeatBound+use.Fragmented+use.Idle, 1)
+	if repeated.PlannerMicrosecondsPerTask = report.PlannerMicrosecondsPerTask; !reflect.DeepEqual(report, repeated) {
+		t.Errorf("second report = %+v, expected %+v", repeated, report)
+	}
+}
+
+func TestFreeTreeMatchesLinearScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawLoad := func() timeline.Load { return timeline.Load{Power: 1 + random.Int64N(100), Heat: random.Int64N(100)} }
+	loads := make([]timeline.Load, 21)
+	tree := newFreeTree(len(loads))
+	for range 5_000 {
+		index := random.IntN(len(loads))
+		loads[index] = drawLoad()
+		tree.set(index, loads[index])
+		load, first := drawLoad(), random.IntN(len(loads))
+		expected := first
+		for expected < len(loads) && !load.FitsIn(loads[expected]) {
+			expected++
+		}
+		if actual, found := tree.findFirst(load, first, len(loads)); found != (expected < len(loads)) || found && actual != expected {
+			t.Fatalf("findFirst(%v, %d) = %d, %v, expected %d", load, first, actual, found, expected)
+		}
+	}
+}
