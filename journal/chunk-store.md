@@ -41,7 +41,7 @@ sent a 64 kB state whole every time. The square-root rule gives 4 KiB, 16 KiB an
 20 MB and 20 GB.
 
 The size is chosen for the tree, not for the file: 20 GB in files of 20 MB would otherwise have 1.2
-million chunks. Content-defined chunking was not tried. It helps when bytes are inserted, and job state
+million chunks. Holes do not count toward it, unless the manifest would pass 2 MiB. Content-defined chunking was not tried. It helps when bytes are inserted, and job state
 is mostly overwritten in place or appended to.
 
 ## Change detection

@@ -25,7 +25,7 @@ The price is that limits are polled, so a job can exceed its memory for 50 ms. I
 ## What signals get wrong
 
 - `SIGSTOP` is asynchronous, so a pause waits until every thread shows as stopped. A parent in `vfork`
-  never does while its child is stopped, and Go's and Python's `subprocess` code use `vfork` all the
+  never does while its child is stopped, and shells, Go and Python use `vfork` all the
   time. The supervisor reads `/proc/PID/syscall`, and counts such a thread as stopped.
 - A job can wake itself with a timer that sends `SIGCONT`. The first test of this hung, and the guess
   that detection was broken was wrong: the job really stayed stopped, because the kernel does not rearm
@@ -50,3 +50,16 @@ the job would have failed as an overrun. A checkpoint now reports the work of th
 
 The same mechanism keeps the logs of a failed attempt. The first cluster test of a retry found them
 missing, because only the last attempt's result commits.
+
+An independent test then broke it twice more.
+
+- A job cannot be told from an unmodified program before its first call. Moved during its first step,
+  the documentation's own script succeeded without its first output; the documentation had a caveat
+  for it. Now a first call from a state that the job did not choose restarts it from nothing. That can
+  cost a crash-safe job hours, which it avoids by declaring itself, but it is never wrong. Refusing
+  calls from undeclared jobs would have been simpler, and would have broken the job contract.
+- A caller that timed out and went on left its outputs staged, and the next checkpoint committed them
+  with the older state. The job is now held stopped from the call until the acknowledgement.
+
+The same test found that descriptors which the agent had inherited reached the job, and that a restore
+filled the holes inside a chunk: 16 MB scattered over a 1 GB file came back as 524 MB, over the job's limit.

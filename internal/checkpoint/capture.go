@@ -75,7 +75,7 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		if trees[kind], err = o.planCapture(ctx, source, root, TreeKind(kind)); err != nil {
 			return Snapshot{}, err
 		}
-		totalBytes += trees[kind].totalBytes
+		totalBytes += trees[kind].dataBytes
 	}
 	w := o.newWriter(totalBytes)
 	defer w.close()
@@ -151,7 +151,7 @@ func (o *object) planCapture(ctx context.Context, source *Source, root *os.Root,
 	if previousSize == 0 {
 		previousSize = o.findLatestChunkSize(kind)
 	}
-	t.chunkSize = chooseChunkSize(scanned.totalBytes, previousSize)
+	t.chunkSize = chooseChunkSize(scanned.dataBytes, scanned.totalBytes, previousSize)
 	isReliable, err := source.hasReliableChangeTimes()
 	if isReliable {
 		t.cacheBeforeNanos = scanned.startedAt.Add(-source.racyWindow).UnixNano()
@@ -292,9 +292,11 @@ func (t *treeCapture) readSegment(part segment, scratch *buffer) error {
 	return nil
 }
 
+func isZero(data []byte) bool { return data[0] == 0 && bytes.Equal(data[1:], data[:len(data)-1]) }
+
 // storeChunk returns the digest of data, which is zero for a hole.
 func (t *treeCapture) storeChunk(data []byte, scratch *buffer) (Digest, error) {
-	if data[0] == 0 && bytes.Equal(data[1:], data[:len(data)-1]) {
+	if isZero(data) {
 		return Digest{}, nil
 	}
 	c := chunk{computeDigest(data), len(data)}

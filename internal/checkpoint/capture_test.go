@@ -48,6 +48,31 @@ func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
 	}
 }
 
+func TestScatteredBlocksStaySparse(t *testing.T) {
+	const blockSize, blockCount, stride = 4096, 200, 2 << 20
+	source, store, restored := NewSource(createDirectory(t)), NewStore(t.TempDir()), createDirectory(t)
+	restorer, path := store.NewRestorer(testObject, StateTree, restored), filepath.Join(source.directory, "state")
+	var version Version
+	for sequence := range int64(2) { // the second version has its data in other blocks of the same chunks
+		requireNoError(t, os.RemoveAll(path))
+		for index := range int64(blockCount) {
+			writeFileAt(t, path, index*stride+sequence*blockSize, generateBytes(byte(index), blockSize))
+		}
+		snapshot := captureState(t, store, source, uint64(sequence))
+		if version = snapshot.Version; snapshot.State.Bytes > 2*blockCount*blockSize {
+			t.Errorf("version %s stores %d bytes for %d blocks", version, snapshot.State.Bytes, blockCount)
+		}
+		requireNoError(t, restorer.Prepare(t.Context(), version))
+	}
+	requireNoError(t, restorer.Restore(t.Context(), version))
+	requireSameDirectory(t, restored, source.directory)
+	var status syscall.Stat_t
+	requireNoError(t, syscall.Stat(filepath.Join(restored, "state"), &status))
+	if allocated := status.Blocks * 512; allocated > blockCount*blockSize*11/10 {
+		t.Errorf("restored file has %d bytes allocated for %d blocks", allocated, blockCount)
+	}
+}
+
 func TestRestoreClearsSetuidBit(t *testing.T) {
 	source, store, restored := createSource(t, 10), NewStore(t.TempDir()), createDirectory(t)
 	requireNoError(t, os.Chmod(filepath.Join(source.directory, "state"), 0o755|os.ModeSetuid|os.ModeSetgid))

@@ -86,7 +86,9 @@ func describeDirectory(t testing.TB, directory string) map[string]string {
 			content, err = os.ReadFile(path)
 			description += fmt.Sprint(" ", computeDigest(content), " links=", info.Sys().(*syscall.Stat_t).Nlink)
 		} else if info.Mode()&fs.ModeSymlink != 0 {
-			description, err = os.Readlink(path)
+			var target string
+			target, err = os.Readlink(path)
+			description += " " + target
 		}
 		descriptions[path[len(directory):]] = description
 		return err

@@ -15,20 +15,23 @@ import (
 const (
 	minChunkSize = 4 << 10
 	maxChunkSize = 1 << 20
+	// maxSparseChunkCount keeps the manifest of a sparse tree within 2 MiB, up to 64 GiB.
+	maxSparseChunkCount = 1 << 16
 	// segmentSize is the part of a file that one worker captures or restores.
 	segmentSize = 4 << 20
 )
 
-// chooseChunkSize returns the chunk size for a tree of treeBytes whose previous
-// version used previousSize (0 if there is none).
+// chooseChunkSize returns the chunk size for a tree of dataBytes, or apparentBytes
+// with its holes, whose previous version used previousSize (0 if there is none).
 //
 // A version costs about one chunk per modified range, for the range's edges, and
 // one digest per chunk, for the manifest. With a handful of ranges the sum is least
-// near the square root of 8*treeBytes: 16 KiB for 20 MB, 512 KiB for 20 GB. A new
+// near the square root of 8*dataBytes: 16 KiB for 20 MB, 512 KiB for 20 GB. A hole
+// takes a digest too, so a sparse tree may need larger chunks. A new
 // size invalidates every stored chunk, so it must be four times the previous one.
-func chooseChunkSize(treeBytes, previousSize int64) int64 {
+func chooseChunkSize(dataBytes, apparentBytes, previousSize int64) int64 {
 	size := int64(minChunkSize)
-	for size < maxChunkSize && size*size < 8*treeBytes {
+	for size < maxChunkSize && (size*size < 8*dataBytes || size*maxSparseChunkCount < apparentBytes) {
 		size *= 2
 	}
 	if size < 4*previousSize {

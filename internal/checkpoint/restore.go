@@ -8,7 +8,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -186,16 +185,51 @@ func (o *object) restoreSegment(root *os.Root, part segment, previous *pb.Entry,
 	return nil
 }
 
+// writeChunk leaves each block of zeros as a hole, so that a restored file takes no
+// more space than the original.
 func (o *object) writeChunk(file *os.File, c chunk, offset int64, scratch *buffer) error {
 	if c.isHole() {
-		const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
-		return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), mode, offset, int64(c.size)))
+		return punchHole(file, offset, c.size)
 	}
 	data, err := o.readChunk(c, scratch)
-	if err == nil {
-		_, err = file.WriteAt(data, offset)
+	for err == nil && len(data) > 0 {
+		size, isHole := measureRun(data)
+		if isHole {
+			err = punchHole(file, offset, size)
+		} else {
+			_, err = file.WriteAt(data[:size], offset)
+		}
+		data, offset = data[size:], offset+int64(size)
 	}
 	return err
+}
+
+// measureRun returns the size of the leading blocks of data that are all zero, or
+// of those that are all not.
+func measureRun(data []byte) (size int, isHole bool) {
+	for block := range slices.Chunk(data, minChunkSize) {
+		isZeroBlock := isZero(block)
+		if size > 0 && isZeroBlock != isHole {
+			break
+		}
+		size, isHole = size+len(block), isZeroBlock
+	}
+	return size, isHole
+}
+
+func punchHole(file *os.File, offset int64, size int) error {
+	const mode = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+	return os.NewSyscallError("fallocate", unix.Fallocate(int(file.Fd()), mode, offset, int64(size)))
+}
+
+// callInParent makes a system call, which os.Root lacks, on the last element of name.
+func callInParent(root *os.Root, name, callName string, call func(parent int, base string) error) error {
+	parent, err := root.Open(path.Dir(name))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return os.NewSyscallError(callName, call(int(parent.Fd()), path.Base(name)))
 }
 
 func createLinkOrFIFO(root *os.Root, entry *pb.Entry) error {
@@ -206,22 +240,21 @@ func createLinkOrFIFO(root *os.Root, entry *pb.Entry) error {
 	case pb.EntryKind_ENTRY_KIND_HARD_LINK:
 		return root.Link(string(entry.Target), name)
 	case pb.EntryKind_ENTRY_KIND_FIFO:
-		parent, err := root.Open(path.Dir(name))
-		if err != nil {
-			return err
-		}
-		defer parent.Close()
-		return os.NewSyscallError("mkfifoat", unix.Mkfifoat(int(parent.Fd()), path.Base(name), 0o600))
+		return callInParent(root, name, "mkfifoat", func(parent int, base string) error { return unix.Mkfifoat(parent, base, 0o600) })
 	}
 	return nil
 }
 
 func applyAttributes(root *os.Root, entry *pb.Entry) error {
-	if entry.Kind == pb.EntryKind_ENTRY_KIND_SYMLINK || entry.Kind == pb.EntryKind_ENTRY_KIND_HARD_LINK {
+	if entry.Kind == pb.EntryKind_ENTRY_KIND_HARD_LINK {
 		return nil
 	}
 	name := string(entry.Path)
-	if err := root.Chtimes(name, time.Time{}, time.Unix(0, entry.ModifiedUnixNanos)); err != nil {
+	err := callInParent(root, name, "utimensat", func(parent int, base string) error {
+		times := []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(entry.ModifiedUnixNanos)}
+		return unix.UtimesNanoAt(parent, base, times, unix.AT_SYMLINK_NOFOLLOW)
+	})
+	if err != nil || entry.Kind == pb.EntryKind_ENTRY_KIND_SYMLINK {
 		return err
 	}
 	return root.Chmod(name, convertMode(entry))

@@ -33,7 +33,8 @@ type scan struct {
 	entries      []*pb.Entry
 	fingerprints map[*pb.Entry]fingerprint // of the regular files
 	linkedFiles  map[inodeID]*pb.Entry
-	totalBytes   int64
+	// totalBytes includes holes, and dataBytes does not.
+	totalBytes, dataBytes int64
 }
 
 // scanTree lists the tree under root in sorted depth-first order. It skips
@@ -83,7 +84,7 @@ func (s *scan) scanDirectory(ctx context.Context, directoryPath string) error {
 }
 
 func (s *scan) addEntry(ctx context.Context, entryPath string, status *unix.Stat_t) error {
-	entry := &pb.Entry{Path: []byte(entryPath), Mode: status.Mode & 0o7777, ModifiedUnixNanos: status.Mtim.Nano()}
+	entry := &pb.Entry{Path: []byte(entryPath), Mode: status.Mode & 0o7777, ModifiedUnixNanos: convertTime(status.Mtim)}
 	switch status.Mode & unix.S_IFMT {
 	case unix.S_IFREG:
 		s.describeFile(entry, status)
@@ -128,5 +129,11 @@ func (s *scan) describeFile(entry *pb.Entry, status *unix.Stat_t) {
 	}
 	entry.Size = status.Size
 	s.totalBytes += status.Size
+	s.dataBytes += min(status.Size, status.Blocks*512)
 	s.fingerprints[entry] = fingerprint{inode, status.Size, status.Ctim.Nano()}
+}
+
+// convertTime returns Unix nanoseconds, saturated to the years 1677 to 2262.
+func convertTime(timestamp unix.Timespec) int64 {
+	return int64(time.Unix(timestamp.Unix()).Sub(time.Unix(0, 0)))
 }

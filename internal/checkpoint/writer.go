@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -280,12 +282,20 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 	return s.syncParents()
 }
 
-// syncParents makes the entries of the object directories durable.
+// syncParents makes the entries of the object directories durable, and once also
+// those of the store's ancestors, any of which the store may have created.
 func (s *Store) syncParents() error {
 	if err := syncDirectory(s.directory); err != nil || s.isDirectorySynced.Load() {
 		return err
 	}
-	err := syncDirectory(filepath.Dir(s.directory))
+	path, err := filepath.Abs(s.directory)
+	for err == nil && path != "/" {
+		path = filepath.Dir(path)
+		// What is read-only or not readable was not created by this user.
+		if err = syncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
+			err = nil
+		}
+	}
 	s.isDirectorySynced.Store(err == nil)
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,6 +34,8 @@ func isolate(config setup) error {
 		}
 	}
 	return errors.Join(
+		// Whatever the agent inherited, such as an open directory, would lead outside.
+		os.NewSyscallError("close_range", unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)),
 		os.NewSyscallError("sethostname", unix.Sethostname([]byte("umbra"))),
 		// The job's own user namespace is the only one, so it cannot gain capabilities.
 		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte("1"), 0),

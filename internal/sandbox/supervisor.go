@@ -56,7 +56,6 @@ type supervisor struct {
 func runSupervisor() {
 	// Handled signals are reset by exec, whereas the job would inherit ignored ones.
 	signal.Notify(make(chan os.Signal, 1))
-	syscall.CloseOnExec(controlDescriptor)
 	control := os.NewFile(controlDescriptor, "control")
 	decoder := json.NewDecoder(control)
 	s := &supervisor{encoder: json.NewEncoder(control), orders: make(chan order), exits: make(chan Exit, 1)}

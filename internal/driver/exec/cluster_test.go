@@ -238,15 +238,33 @@ func testOverrun(t jobTest) {
 func testCooperatingMove(t jobTest) {
 	t.submit("cooperating", newScriptSpec(`if test -e state; then cat state; exit; fi
 		echo consistent > state; umbra job checkpoint; echo torn > state; echo waiting; sleep 600`))
-	cell := t.waitForLog("cooperating", "waiting")
-	_, err := t.cluster.RunCommand(t, "cell", "drain", cell)
-	t.requireNoError(err)
-	t.waitForState("cooperating", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
-	_, err = t.cluster.RunCommand(t, "cell", "restore", cell)
-	t.requireNoError(err)
+	t.moveFrom(t.waitForLog("cooperating", "waiting"), "cooperating")
 	if logs := t.readLogs("cooperating", false); logs != "waiting\nconsistent\n" {
 		t.Errorf("logs = %q", logs)
 	}
+}
+
+func testMoveBeforeFirstCall(t jobTest) {
+	t.submit("early", newScriptSpec(`step=$(cat step 2>/dev/null || echo 0)
+		while test $step -lt 2; do
+			step=$((step + 1)); echo $step > step
+			if test $UMBRA_EPOCH = 1; then echo rendering; sleep 600; fi
+			echo | umbra job commit-output --name frame-$step -
+		done`))
+	t.moveFrom(t.waitForLog("early", "rendering"), "early")
+	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "early")
+	if logs := t.readLogs("early", false); err != nil || len(outputs) != 2 || !strings.Contains(logs, "starts again") {
+		t.Errorf("outputs = %v, logs = %q, error = %v, expected both frames and a notice", outputs, logs, err)
+	}
+}
+
+// moveFrom drains cell until the task has succeeded elsewhere.
+func (t jobTest) moveFrom(cell, requestID string) {
+	_, err := t.cluster.RunCommand(t, "cell", "drain", cell)
+	t.requireNoError(err)
+	t.waitForState(requestID, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	_, err = t.cluster.RunCommand(t, "cell", "restore", cell)
+	t.requireNoError(err)
 }
 
 func testAgentRestart(t jobTest) {

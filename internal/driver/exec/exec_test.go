@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unsafe"
@@ -103,15 +104,21 @@ func waitUntil(t *testing.T, description string, condition func() bool) {
 type testJob struct {
 	driver.Job
 	driver.Instance
-	t           *testing.T
-	exits       chan driver.Exit
-	checkpoints chan []string
+	t               *testing.T
+	exits           chan driver.Exit
+	checkpoints     chan []string
+	checkpointDelay atomic.Int64
+	// checkpointedState is the file "state" as the last checkpoint saw it.
+	checkpointedState atomic.Value
 }
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
 func (j *testJob) RequestCheckpoint(context.Context) error {
-	j.checkpoints <- j.pause()
+	time.Sleep(time.Duration(j.checkpointDelay.Load()))
+	names := j.pause()
+	j.checkpointedState.Store(j.readState("state"))
+	j.checkpoints <- names
 	if !j.isConsistent() {
 		j.t.Error("the state is not consistent during a checkpoint request")
 	}
@@ -195,9 +202,13 @@ func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
 	neighbor := osexec.CommandContext(t.Context(), "sleep", "600")
 	requireNoError(t, neighbor.Start())
 	t.Cleanup(func() { _ = neighbor.Wait() })
+	inherited, err := unix.Open(filepath.Dir(secretPath), unix.O_DIRECTORY, 0) // without O_CLOEXEC
+	requireNoError(t, err)
+	defer unix.Close(inherited)
 	for _, forbidden := range []string{
 		"cat " + secretPath, "cat /proc/1/root" + secretPath, "ls -L /proc/1/fd/3", fmt.Sprint("kill -0 ", neighbor.Process.Pid),
 		"umbra dial " + listener.Addr().String(), "touch $UMBRA_INPUT_DIR/input", "touch /file", "test -w /usr",
+		fmt.Sprintf("cat /proc/self/fd/%d/key", inherited), "ls -l /proc/self/fd/ | grep socket",
 		"unshare --user true", "grep 'CapEff:.*[1-9a-f]' /proc/self/status",
 	} {
 		t.Run(forbidden[:5], func(t *testing.T) { startScript(t, "if "+forbidden+"; then exit 1; fi").requireSuccess() })
@@ -327,6 +338,16 @@ func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
 		if names, actual := j.pause(), fmt.Sprint(before, j.isConsistent()); names != nil || actual != expected {
 			t.Errorf("mode %q: outputs = %q, consistency before and after a checkpoint = %s, expected %s", mode, names, actual, expected)
 		}
+	}
+}
+
+func TestCallerThatGivesUpCannotSeparateOutputsFromState(t *testing.T) {
+	j := startScript(t, `until test -e proceed; do sleep 0.01; done
+		echo chosen > state; echo | umbra stage frame; timeout 2 umbra checkpoint || true; echo later > state; sleep 600`)
+	j.checkpointDelay.Store(int64(2500 * time.Millisecond))
+	requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+	if names, state := <-j.checkpoints, j.checkpointedState.Load(); len(names) != 1 || state != "chosen\n" {
+		t.Errorf("checkpoint has outputs %q and state %q", names, state)
 	}
 }
 

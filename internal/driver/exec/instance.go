@@ -10,11 +10,17 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
-const logSaveTimeout = 5 * time.Second
+const (
+	logSaveTimeout = 5 * time.Second
+
+	restartNotice = "umbra: the job had resumed from a state that it did not checkpoint, so it starts again from an empty one; " +
+		"set " + jobapi.CheckpointModeVariable + "=" + jobapi.AutomaticCheckpoints + " if it can resume from any instant\n"
+)
 
 // instance implements [driver.Instance].
 //
@@ -70,6 +76,7 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 	if i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd); err != nil {
 		return nil, err
 	}
+	i.points.applyShare = i.sandbox.SetShare
 	go i.awaitExit()
 	return i, nil
 }
@@ -92,6 +99,8 @@ func (i *instance) awaitExit() {
 	var err error
 	if exit == (driver.Exit{}) {
 		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
+	} else if i.points.mustRestart() {
+		exit.Failure = restartNotice
 	} else {
 		i.saveLogsForRetry()
 	}
@@ -118,7 +127,7 @@ func (i *instance) saveLogsForRetry() {
 	}
 }
 
-func (i *instance) SetPowerShare(share float64) { i.sandbox.SetShare(share) }
+func (i *instance) SetPowerShare(share float64) { i.points.setShare(share) }
 
 func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error) {
 	i.gate.setPaused(true)
@@ -135,14 +144,22 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 // IsStateConsistent implements [driver.Cooperating].
 func (i *instance) IsStateConsistent() bool { return i.points.isConsistent() }
 
-// commitCheckpoint commits the state and the spooled outputs for the job, which waits.
+// MustRestart implements [driver.Cooperating].
+func (i *instance) MustRestart() bool { return i.points.mustRestart() }
+
+// commitCheckpoint commits the state and the spooled outputs. Once they are
+// staged it no longer depends on the caller, whose ctx bounds only the wait before.
 func (i *instance) commitCheckpoint(ctx context.Context) error {
-	err := i.gate.runUnpaused(ctx, func() error {
-		if err := i.points.enter(); err != nil {
+	var mustRestart bool
+	err := i.gate.runUnpaused(ctx, func() (err error) {
+		if mustRestart, err = i.points.enter(); err != nil {
 			return err
 		}
-		err := i.outputs.stageSpooled()
-		if err != nil {
+		if mustRestart {
+			i.logs[1].writeNotice(restartNotice)
+			return nil
+		}
+		if err = i.outputs.stageSpooled(); err != nil {
 			i.points.leave()
 		}
 		return err
@@ -150,8 +167,13 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer i.points.leave()
-	return i.job.Host.RequestCheckpoint(ctx)
+	err = i.job.Host.RequestCheckpoint(i.ctx)
+	if mustRestart {
+		i.sandbox.Kill()
+		return errors.New("the job is restarting")
+	}
+	i.points.leave()
+	return err
 }
 
 func (i *instance) Resume() {

@@ -63,6 +63,13 @@ func (p *logPipe) drain() {
 	_ = p.raw.Control(func(descriptor uintptr) { p.copyAvailable(descriptor) }) // fails only after close
 }
 
+// writeNotice adds the driver's own text to the stream.
+func (p *logPipe) writeNotice(text string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	_, _ = p.writer.Write([]byte(text))
+}
+
 // close waits for the end of the stream.
 func (p *logPipe) close() {
 	<-p.done
