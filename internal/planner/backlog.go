@@ -16,10 +16,17 @@ const (
 	retryGrowthFactor = 3
 )
 
+// Rejections are planned at rejectionsPerMillisecond, a fraction of what a shard
+// sustains. One that is due maxSpread milliseconds before its deadline has time to spare.
+const (
+	rejectionsPerMillisecond = 20
+	maxSpread                = 120_000
+)
+
 // backlog indexes the waiters: the tasks that need another transaction from the planner.
 //
-// Each waiter has one alarm, which follows from its record alone: the start of
-// its reservation, or the time at which it must be rejected. Alarms are served
+// Each waiter has one alarm, which every replica derives from its record: the
+// start of its reservation, or the time at which it must be rejected. Alarms are served
 // before all other work, and keep the promise that no deferral is overdue.
 //
 // A waiter is also in the queues of the pools that it may use, from which a cell
@@ -28,6 +35,8 @@ const (
 type backlog struct {
 	waiters         map[uint64]*waiter
 	alarms, retries *btree.BTreeG[queueItem]
+	// deadlineCounts counts the waiters with hasDeadlineCount by the second of their deadline.
+	deadlineCounts map[int64]int64
 }
 
 type waiter struct {
@@ -36,10 +45,11 @@ type waiter struct {
 	// alarm, retry and rank are the waiter's keys in the alarms, the retries and the queues.
 	alarm, retry, rank int64
 	tier               tier
+	hasDeadlineCount   bool
 }
 
 func newBacklog() backlog {
-	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue()}
+	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue(), deadlineCounts: map[int64]int64{}}
 }
 
 func (b *backlog) getNextWakeTime() int64 {
@@ -83,6 +93,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	default:
 		p.setRetry(w, now)
 	}
+	p.backlog.spreadRejection(w)
 	p.backlog.alarms.Set(w.newItem(w.alarm))
 	switch {
 	case isAwaitingApproval(task) || ledger.IsStarted(task) || task.Spec.EarliestStart > now:
@@ -93,7 +104,24 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	}
 }
 
+// spreadRejection advances the alarm of a waiter by the time that it takes to
+// reject the others with the same deadline, so that the margin holds for all.
+func (b *backlog) spreadRejection(w *waiter) {
+	task := w.task
+	if len(task.Reservation) == 0 && w.alarm > task.Spec.Deadline-maxSpread && w.alarm != Never {
+		second := task.Spec.Deadline / 1000
+		w.alarm = min(w.alarm, task.Spec.Deadline-RejectionMargin-b.deadlineCounts[second]/rejectionsPerMillisecond)
+		b.deadlineCounts[second]++
+		w.hasDeadlineCount = true
+	}
+}
+
 func (p *Planner) removeWaiter(w *waiter) {
+	if counts, second := p.backlog.deadlineCounts, w.task.Spec.Deadline/1000; w.hasDeadlineCount {
+		if counts[second]--; counts[second] == 0 {
+			delete(counts, second)
+		}
+	}
 	p.setTier(w, tierUnqueued)
 	p.setRetry(w, Never)
 	p.backlog.alarms.Delete(w.newItem(w.alarm))

@@ -144,3 +144,15 @@ func TestReservationAfterEarliestStartIsPulledForward(t *testing.T) {
 	s.cancel("first")
 	s.expectStatus("later", pb.Status_STATUS_STARTED)
 }
+
+func TestRejectionsForOneDeadlineAreSpread(t *testing.T) {
+	const taskCount = 100 * rejectionsPerMillisecond
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 200)
+	s.submitMany("task", taskCount, 100, second, 10*second)
+
+	s.advance(10*second - RejectionMargin - 51)
+	expectEqual(t, "tasks left 51 ms before the margin", s.state.TaskCount(), 51*rejectionsPerMillisecond)
+	s.advance(51)
+	expectEqual(t, "tasks left at the margin", s.state.TaskCount(), 0)
+}

@@ -118,7 +118,7 @@ func describeIndexes(p *Planner) string {
 	slices.Sort(lines)
 	counts := p.fleet.all.queues.counts
 	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.alarms.Len(), counts[0]+counts[1]-queuedCount,
-		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize)
+		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize, p.backlog.deadlineCounts)
 }
 
 func TestRandomCommandsKeepPromisesAndIndexes(t *testing.T) {

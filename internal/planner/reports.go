@@ -16,6 +16,8 @@ const (
 	// minExtension is the least run time that an overrunning job gains at once. A
 	// job that has run longer gains half of its run time.
 	minExtension = 5_000
+	// overrunGrace is added to max_duration, for the start-up of a program that then needs all of it.
+	overrunGrace = 1_000
 	// exitTimeout is how long after the deadline a connected cell may still report
 	// an exit. It allows for replicating a large result.
 	exitTimeout = 10 * 60_000
@@ -53,7 +55,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 func extendWork(now int64, task *ledgerpb.Task) bool {
 	spec := task.Spec
 	runTime := task.WorkDone / spec.Power
-	extension := min(max(minExtension, runTime/2), spec.MaxDuration-runTime, spec.Deadline-now-profilePadding)
+	extension := min(max(minExtension, runTime/2), spec.MaxDuration+overrunGrace-runTime, spec.Deadline-now-profilePadding)
 	if extension <= 0 {
 		return false
 	}

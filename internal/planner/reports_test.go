@@ -57,7 +57,7 @@ func TestOverrunIsExtendedUpToMaxDuration(t *testing.T) {
 		}
 	}
 	s.expectStatus("a", pb.Status_STATUS_FAILED)
-	expectEqual(t, "run time", s.now-began, 30*second+profilePadding)
+	expectEqual(t, "run time", s.now-began, 30*second+overrunGrace+profilePadding)
 }
 
 func TestLateExitIsCreditedAtItsOwnTime(t *testing.T) {
