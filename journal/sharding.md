@@ -23,12 +23,15 @@ were side by side on a shared machine, once each. The planner changed between th
 | --- | --- | --- | --- | --- |
 | 11 | First | 0.9077 | 0.9038 | 0.9019 |
 | 12 | Second | 0.9481 | 0.9450 | 0.9460 |
+| 13, with state and a leader crash | Second | 0.9350 | 0.9303 | Not run |
 
-Eight shards cost 0.3 to 0.4 points. We had expected overflow to be what closes that gap, and it makes no
+Eight shards cost 0.3 to 0.5 points. We had expected overflow to be what closes that gap, and it makes no
 measurable difference here: 400 hashed requests a second load equal shards equally. It stays for unequal
 shards, and for one that was added later and is nobody's home.
 
-All six runs, those with one shard too, failed the check `P2/reserved_over_limit` by a few watts.
+The runs of seeds 11 and 12 failed the check `P2/reserved_over_limit` by a few watts. The fault was the
+checker's: it dated a transaction at the start of its millisecond, before the rise in the limit that caused
+it. Seed 13 ran after that fix, without a violation.
 
 ## Homes do not move
 
