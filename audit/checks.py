@@ -84,7 +84,11 @@ def check_real_time_order(history: History) -> Violations:
 
 
 def check_idempotency(history: History) -> Violations:
-    """A submission succeeds exactly if its spec is the task's."""
+    """A submission succeeds exactly if its spec is the task's, and conflicts only with a task that exists."""
+    for key, calls in history.calls.items():
+        conflict_time = min((call["time"] for call in calls if call["code"] == "already_exists"), default=float("inf"))
+        if any(call["code"] == "not_found" and call["start"] > conflict_time for call in calls):
+            yield f"{key} was not_found after already_exists"
     for key, task in history.final_tasks.items():
         for call in history.list_calls(key, "SubmitTask"):
             is_same = call["request"]["spec"]["labels"] == task["spec"]["labels"]

@@ -161,5 +161,10 @@ class ChecksTest(unittest.TestCase):
                 set_value(events, path, value)
                 self.assertTrue(list(CHECKS[name](History(list(events.values())))))
 
+    def test_conflict_with_missing_task_is_found(self) -> None:
+        events = build_events()
+        events["submit"]["code"], events["get"]["code"] = "already_exists", "not_found"
+        self.assertTrue(list(CHECKS["idempotency"](History([events["submit"], events["get"]]))))
+
     def test_each_check_has_a_mutation(self) -> None:
         self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))
