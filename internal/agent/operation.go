@@ -48,6 +48,8 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 
 func classifyError(err error) core.Status {
 	switch {
+	case errors.Is(err, errDiskShortage):
+		return core.StatusDiskAtFault
 	case errors.Is(err, driver.ErrJobFailed), errors.Is(err, checkpoint.ErrTooLarge):
 		return core.StatusJobFailed
 	case errors.Is(err, checkpoint.ErrNotFound), errors.Is(err, checkpoint.ErrCorrupt):

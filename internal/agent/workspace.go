@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -24,6 +22,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// The driver enforces a program's limits. These bound what a capture stores
+// beyond them, since the chunks of a very sparse file are larger than its data.
+const (
+	maxInflation   = 3
+	maxResultBytes = 2 << 30
 )
 
 var errInstanceStopped = errors.New("the instance has stopped")
@@ -151,11 +156,6 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	return restored, nil
 }
 
-// isExhaustion reports whether err is a lack of this machine's resources, which is no fault of a job.
-func isExhaustion(err error) bool {
-	return slices.ContainsFunc([]error{unix.ENOSPC, unix.ENOMEM, unix.EMFILE, unix.EAGAIN}, func(cause error) bool { return errors.Is(err, cause) })
-}
-
 func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Content) (restored *ledgerpb.Content, err error) {
 	if err := w.cell.agent.Injector.CheckWrite(); err != nil {
 		return nil, err
@@ -190,6 +190,11 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
+	if operation.HasFailed && task.Spec.Exec != nil {
+		if err := w.checkFreeSpace(); err != nil {
+			return err
+		}
+	}
 	pausedAt := time.Now()
 	resume := sync.OnceFunc(func() {
 		w.instance.Resume()
@@ -202,8 +207,15 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 		return err
 	}
 	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result, OnRead: resume}
+	if task.Spec.Exec != nil {
+		request.MaxBytes = maxInflation*task.Spec.StateBytes + maxResultBytes
+	}
+	cooperating, isCooperating := w.instance.(driver.Cooperating)
+	if isCooperating && cooperating.MustRestart() {
+		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
+	}
 	savedWork := operation.WorkDone
-	switch cooperating, isCooperating := w.instance.(driver.Cooperating); {
+	switch {
 	case operation.Purpose == core.PurposeResult:
 	case isCooperating && !cooperating.IsStateConsistent():
 		request.RepeatStateOf, savedWork = new(w.resumePoint), w.resumeWork
@@ -265,5 +277,5 @@ func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 // NotifyExit implements driver.Host.
 func (w *workspace) NotifyExit(exit driver.Exit) {
 	c := w.cell
-	c.update(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit.Code, exit.Failure) })
+	c.update(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit) })
 }

@@ -76,6 +76,9 @@ type Exit struct {
 	Code int32
 	// Failure is nonempty if the driver ended the job, for example over a limit.
 	Failure string
+	// Interrupted is set if the instance ends through no fault of the job. It has
+	// no result and costs no attempt, and the job resumes from its last checkpoint.
+	Interrupted bool
 }
 
 // Instance is one execution of a job. It runs while its power share is positive

@@ -146,6 +146,7 @@ func (c *Cell) startCapture(j *job) {
 	c.getObject(j.id).isStored = true
 	c.startJobOperation(j, &Operation{
 		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
+		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
 	})
 }
 
@@ -169,6 +170,9 @@ func (c *Cell) completeCapture(j *job, result Result) {
 		}
 	case StatusJobFailed:
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})
+	case StatusDiskAtFault:
+		c.reportReplicaFailure(j.id, c.config.Name)
+		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message, Interrupted: true})
 	case StatusLost:
 		c.suspectObject(c.getObject(j.id))
 		fallthrough

@@ -9,6 +9,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -166,5 +167,29 @@ func TestOverrunningProgramIsEndedWithItsResult(t *testing.T) {
 	h.replicate("a", "b")
 	if exit := takeReport(h, (*pb.Report).GetExit); !strings.Contains(exit.Failure, "max_duration=10s") || exit.Result == nil {
 		t.Errorf("exit = %v, expected an overrun with a result", exit)
+	}
+}
+
+func TestFailureOnFaultyDiskIsInterruption(t *testing.T) {
+	h := newHarness(t)
+	h.startJob(1, hour)
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Code: 1})
+	h.cell.Advance(h.now)
+	if operation := h.complete(core.OperationCapture, core.Result{Status: core.StatusDiskAtFault}); !operation.HasFailed {
+		t.Errorf("capture = %+v, expected it to know of the failure", operation)
+	}
+	if exit := takeReport(h, (*pb.Report).GetExit); !exit.Interrupted || takeReport(h, (*pb.Report).GetReplicaFailure).FailedCell != self {
+		t.Errorf("exit = %v, expected an interruption and a failure of this cell", exit)
+	}
+}
+
+func TestInterruptedInstanceCommitsNothing(t *testing.T) {
+	h := newHarness(t)
+	h.startJob(1, hour)
+	h.elapse(100 * second)
+	h.cell.NotifyExit(h.now, 1, 1, driver.Exit{Interrupted: true})
+	h.capture(core.PurposePeriodic)
+	if exit := takeReport(h, (*pb.Report).GetExit); !exit.Interrupted || exit.Result != nil || len(h.operations) != 0 {
+		t.Errorf("exit = %v with operations %v, expected only an interruption", exit, h.operations)
 	}
 }

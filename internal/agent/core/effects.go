@@ -94,6 +94,8 @@ type Operation struct {
 	WorkDone int64
 	// OutputCount is the number of outputs that the task had staged before a capture.
 	OutputCount uint64
+	// HasFailed tells the capture of a result that the job's exit was a failure.
+	HasFailed bool
 	// Scrub makes a check read every chunk.
 	Scrub bool
 	// IsCounted tells a check that the ledger counts this copy, so that its absence is a loss.
@@ -116,6 +118,8 @@ const (
 	StatusLost
 	// StatusJobFailed means that the job cannot start, or exceeds its storage.
 	StatusJobFailed
+	// StatusDiskAtFault means that the cell's disk may have caused the failure of the job.
+	StatusDiskAtFault
 )
 
 // Result is the end of an operation.

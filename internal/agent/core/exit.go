@@ -5,6 +5,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -19,17 +20,25 @@ const (
 )
 
 // NotifyExit records that a driver instance has ended by itself.
-func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, exitCode int32, failure string) {
+func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
 	c.now = max(c.now, now)
 	j := c.wakeJob(taskID)
 	if j == nil || j.epoch != epoch {
 		return
 	}
-	exit := &ledgerpb.ExitReport{ExitCode: exitCode, Failure: failure}
+	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted}
 	switch j.phase {
 	case phaseStarting:
 		j.exit = exit
 	case phaseRunning:
+		c.applyDriverExit(j, exit)
+	}
+}
+
+func (c *Cell) applyDriverExit(j *job, exit *ledgerpb.ExitReport) {
+	if exit.Interrupted {
+		c.abandonInstance(j, exit)
+	} else {
 		c.exitInstance(j, exit)
 	}
 }

@@ -255,7 +255,7 @@ func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
 	case StatusOK:
 		c.runInstance(j, result.Content)
 		if j.exit != nil { // The job ended before its start was reported.
-			c.exitInstance(j, j.exit)
+			c.applyDriverExit(j, j.exit)
 		}
 	case StatusLost:
 		c.markLost(c.getObject(j.id), operation.Task.Checkpoint.GetContent())

@@ -41,4 +41,6 @@ func (p Purpose) String() string {
 }
 
 // String returns the status's name in lower case.
-func (s Status) String() string { return [...]string{"ok", "failed", "lost", "job_failed"}[s] }
+func (s Status) String() string {
+	return [...]string{"ok", "failed", "lost", "job_failed", "disk_at_fault"}[s]
+}
