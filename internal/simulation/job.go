@@ -3,6 +3,7 @@ package simulation
 import (
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -42,10 +43,10 @@ func (a *agent) runPrograms() {
 		switch isFailing := w.DrawPercent(2); {
 		case isFailing:
 			job.hasExited = true
-			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, 1, "")
+			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{Code: 1})
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			job.hasExited = true
-			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, 0, "")
+			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{})
 		case w.DrawPercent(5):
 			job.ticket, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 		}
