@@ -74,3 +74,12 @@ platforms among its own, so one with a single platform acknowledges checkpoints 
 platform destroys, although the fleet has others. An empty shard now gets platforms only in pairs, and
 jobs with data avoid a shard to which an operator has given just one. Artifacts had a related flaw, since
 their home could be a shard without cells; the first artifact now fixes the shards that store them.
+
+## A pointer without its task
+
+A failure between the two commits leaves a pointer whose owner has no task. An audit showed the result:
+reads said `not_found`, while a submission with another spec got `already_exists` from the pointer.
+
+The suggested repair was that whoever follows such a pointer completes the submission. But the owner may
+equally have finished the task and expired it, and a read would then run the job again. Instead only the
+owner judges the spec: a conflict at a pointer is passed on, and the first spec to arrive wins.

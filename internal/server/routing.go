@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -29,6 +30,9 @@ const (
 	// tell. It is worth a try whatever the home's pressure, which at a low request
 	// rate says little.
 	lowPressure = maxPressure / 4
+	// maxDeadlineExtension is by how much a task's deadline may exceed its pointer's.
+	// The store keeps a pointer for longer than that beyond its deadline.
+	maxDeadlineExtension = 24 * time.Hour
 )
 
 // shardHealth is what this server has observed of a shard.
@@ -164,6 +168,34 @@ func narrowShards(shards, preferred []uint32) []uint32 {
 func guessPlatform(cell string) string { return cell[:max(0, strings.LastIndexByte(cell, '-'))] }
 
 func isPointer(task *ledgerpb.Task) bool { return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED }
+
+// resolveConflict returns the pointer to follow although shard refused submit
+// for its spec, or else an error. A failure may leave a pointer whose task was
+// never decided, and reads say that such a task does not exist. So only the
+// owner may say that the request ID is taken, and it accepts the first spec to
+// reach it. A read never completes the old submission: it cannot tell one that
+// was interrupted from one that finished and has expired.
+func (s *Server) resolveConflict(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
+	current := s.loadView()
+	if current.shardCount == 1 {
+		return nil, conflict
+	}
+	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}}
+	atHome, err := s.query(ctx, shard, query)
+	if err != nil || len(atHome.Tasks) == 0 || !isPointer(atHome.Tasks[0]) {
+		return nil, cmp.Or(err, conflict)
+	}
+	pointer := atHome.Tasks[0]
+	if slices.Contains(current.listEligibleShards(submit.Spec), pointer.OwnerShard) && submit.Spec.Deadline <= pointer.Spec.Deadline+maxDeadlineExtension.Milliseconds() {
+		return pointer, nil
+	}
+	atOwner, err := s.query(ctx, pointer.OwnerShard, query)
+	if err == nil && len(atOwner.Tasks) == 0 {
+		err = status.Errorf(codes.FailedPrecondition, "an interrupted or expired submission tied request_id=%q to shard %d, which cannot take this spec; use another request_id",
+			submit.RequestId, pointer.OwnerShard)
+	}
+	return pointer, err
+}
 
 // executeOnTask runs command on the shard that owns the task, following the home's pointer.
 func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, command *ledgerpb.Command) (*ledgerpb.Result, error) {

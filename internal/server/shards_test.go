@@ -147,6 +147,28 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	requireCode(t, codes.Unavailable, err)
 }
 
+func TestInterruptedForwardLeavesTheRequestIDUsable(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+	c.publishCells("p0", "p1")
+	c.killServer("s1")
+	requestID, first, second := c.findRequestID(0), newTestSpec(10, "p1"), newTestSpec(20, "p1")
+	_, err := umbrav1.NewTaskServiceClient(c.operator.Connection(0)).SubmitTask(ctx,
+		&umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: requestID, Spec: first}, client.NewTokenOption(c.config.OperatorToken))
+	requireCode(t, codes.Unavailable, err)
+	c.startServer("s1")
+
+	requireCode(t, codes.NotFound, getError(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})))
+	requireCode(t, codes.FailedPrecondition, getError(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0"))))
+	for range 2 {
+		if task := requireValue(c.tenant.Submit(ctx, requestID, second)); task.Spec.PowerWatts != 20 || task.Decision.Version != 1 {
+			t.Errorf("task = %v, expected the first decision on the second spec", task)
+		}
+	}
+	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, first)))
+	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0"))))
+}
+
 func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()

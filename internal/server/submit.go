@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -180,6 +181,9 @@ func (s *Server) executeOnShard(ctx context.Context, shard uint32, batch []*subm
 	for index, entry := range batch {
 		if entry.err = err; err == nil {
 			entry.task, entry.err = results[index].Task, convertRefusal(results[index])
+		}
+		if status.Code(entry.err) == codes.AlreadyExists {
+			entry.task, entry.err = s.resolveConflict(ctx, shard, entry.submit, entry.err)
 		}
 		switch {
 		case entry.err != nil:
