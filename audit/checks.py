@@ -83,6 +83,20 @@ def check_real_time_order(history: History) -> Violations:
                 yield f"{key}: a call at {later.start} returned revision {later_revision} after {max(seen)}"
 
 
+def check_listings(history: History) -> Violations:
+    """A listing has each task that was seen before it began, once, and not at an older revision."""
+    for event in history.events["listing"]:
+        listed = {(tenant, request_id): revision for tenant, request_id, revision in event["listed"]}
+        if len(listed) != len(event["listed"]):
+            yield f"the listing at {event['start']} repeats a task"
+        for key, observations in history.observations.items():
+            seen = max(
+                (get_number(o.task, "revision") for o in observations if o.task and o.end < event["start"]), default=0
+            )
+            if listed.get(key, 0) < seen:
+                yield f"{key}: the listing at {event['start']} has revision {listed.get(key)} after {seen}"
+
+
 def check_idempotency(history: History) -> Violations:
     """A submission succeeds exactly if its spec is the task's, and conflicts only with a task that exists."""
     for key, calls in history.calls.items():

@@ -48,7 +48,10 @@ class Workload:
         self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", policy)
         cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
         self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(2)]
-        actions: list[Callable[[], None]] = [self.submit_filler, self.race_request] * 6 + [self.read_cells]
+        actions: list[Callable[[], None]] = [self.submit_filler, self.race_request] * 6 + [
+            self.read_cells,
+            self.read_listing,
+        ]
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
@@ -88,6 +91,18 @@ class Workload:
 
     def read_cells(self) -> None:
         self.client.call_once(OPERATOR, "FleetService/ListCells", {})
+
+    def read_listing(self) -> None:
+        """Pages through every task, on changing servers. Only the keys and revisions are recorded."""
+        start, listed = time.time(), []
+        page: Json = {}
+        while not page or page.get("nextPageToken"):
+            request = {"pageSize": 97, "pageToken": page.get("nextPageToken", "")}
+            endpoint = self.random.choice(self.client.config["endpoints"])
+            page = self.client.send_call(OPERATOR, "TaskService/ListTasks", request, endpoint) or {"tasks": []}
+            listed += [(task["tenant"], task["requestId"], int(task["revision"])) for task in page.get("tasks", [])]
+        self.record_event("listing", start=start, listed=listed)
+        time.sleep(5)
 
     def submit_filler(self) -> None:
         """Submits a short task. Together these ask for more than the fleet's power."""
