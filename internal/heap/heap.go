@@ -5,6 +5,7 @@ package heap
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -15,12 +16,15 @@ import (
 )
 
 const (
-	tuneInterval = 250 * time.Millisecond
-	// The heap may grow between two collections by what the process allocates in
-	// collectionInterval, up to maxHeadroomBytes. It may always grow by minGrowthPercent.
+	tuneInterval = 100 * time.Millisecond
+	// A collection starts once the heap has grown by minGrowthPercent and
+	// minHeadroomBytes, and either collectionInterval has passed or it has grown by maxHeadroomBytes.
 	collectionInterval = 2 * time.Second
 	maxHeadroomBytes   = 1 << 30
+	minHeadroomBytes   = 16 << 20
 	minGrowthPercent   = 50
+	// The runtime's own goal is this many times the headroom, as a backstop.
+	backstopFactor = 4
 	// minLiveBytes is the runtime's smallest heap, which also scales with the growth percent.
 	minLiveBytes = 4 << 20
 	// hugePageThreshold is the heap size from which fewer TLB misses are worth rounding up to huge pages.
@@ -29,42 +33,72 @@ const (
 
 // Tune adjusts the heap until ctx ends.
 //
-// It paces the collector by time. The default, a collection whenever the heap
-// has doubled, runs several times a second when the heap is small and the load
-// high, and doubles the memory when the heap is large. GOGC in the environment
-// turns this part off.
+// It starts each collection itself. The runtime would collect whenever the heap
+// has doubled: several times a second when the heap is small and the load high,
+// and at twice the memory when the heap is large. It would also start as late as
+// it can, and make the goroutines that allocate catch up, which stalls requests.
+// GOGC in the environment turns this part off.
 //
 // It also asks for transparent huge pages, which many distributions grant only
 // on request. Most of a decision's time is cache and TLB misses.
 func Tune(ctx context.Context) {
-	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}}
-	var lastAllocatedBytes, advisedBytes uint64
+	if os.Getenv("GOGC") == "" {
+		go paceCollections(ctx)
+	}
 	var advisedEnd uintptr
-	ticker := time.NewTicker(tuneInterval)
-	defer ticker.Stop()
-	for headroomBytes := uint64(0); ; {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
-		}
-		metrics.Read(samples)
-		allocatedBytes, liveBytes, mappedBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		// The headroom follows a rise at once, and a fall over some seconds.
-		headroomBytes = max(headroomBytes-headroomBytes/16, (allocatedBytes-lastAllocatedBytes)*uint64(collectionInterval/tuneInterval))
-		lastAllocatedBytes = allocatedBytes
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(computeGrowthPercent(liveBytes, headroomBytes))
-		}
-		if mappedBytes >= hugePageThreshold && mappedBytes != advisedBytes {
-			advisedBytes = mappedBytes
-			advisedEnd = requestHugePages(advisedEnd)
+	for advisedBytes := uint64(0); sleep(ctx); {
+		if mappedBytes := readMetric("/memory/classes/total:bytes"); mappedBytes >= hugePageThreshold && mappedBytes != advisedBytes {
+			advisedBytes, advisedEnd = mappedBytes, requestHugePages(advisedEnd)
 		}
 	}
 }
 
-func computeGrowthPercent(liveBytes, headroomBytes uint64) int {
-	return max(minGrowthPercent, int(100*min(headroomBytes, maxHeadroomBytes)/max(liveBytes, minLiveBytes)))
+// sleep waits for tuneInterval, and reports whether ctx is still live.
+func sleep(ctx context.Context) bool {
+	select {
+	case <-time.After(tuneInterval):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
+}
+
+func paceCollections(ctx context.Context) {
+	const allocated = "/gc/heap/allocs:bytes"
+	startTime, startBytes, percent := time.Now(), readMetric(allocated), 0
+	for {
+		liveBytes := max(readMetric("/gc/heap/live:bytes"), minLiveBytes)
+		// Setting the percent stops the world, so small differences are ignored.
+		if backstop := int(100 * backstopFactor * computeHeadroom(liveBytes, maxHeadroomBytes/2) / liveBytes); backstop > percent*5/4 || backstop < percent*3/4 {
+			percent = backstop
+			debug.SetGCPercent(percent)
+		}
+		if !sleep(ctx) {
+			return
+		}
+		if allocatedBytes := readMetric(allocated); isCollectionDue(liveBytes, allocatedBytes-startBytes, time.Since(startTime)) {
+			startTime, startBytes = time.Now(), allocatedBytes
+			runtime.GC()
+		}
+	}
+}
+
+func computeHeadroom(liveBytes, minimumBytes uint64) uint64 {
+	return max(liveBytes*minGrowthPercent/100, minimumBytes)
+}
+
+// isCollectionDue takes the bytes allocated, and the time elapsed, since the last collection started.
+func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration) bool {
+	if elapsed < collectionInterval {
+		return allocatedBytes >= computeHeadroom(liveBytes, maxHeadroomBytes)
+	}
+	return allocatedBytes >= computeHeadroom(liveBytes, minHeadroomBytes)
 }
 
 // requestHugePages covers the heap from advisedEnd on, and returns its end. The

@@ -3,22 +3,25 @@ package heap
 import (
 	"runtime"
 	"testing"
+	"time"
 	"unsafe"
 )
 
-func TestGrowthFollowsTheAllocationRateWithinItsBounds(t *testing.T) {
-	for _, test := range []struct {
-		liveBytes, headroomBytes uint64
-		expected                 int
+func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		liveBytes, allocatedBytes uint64
+		elapsed                   time.Duration
+		expected                  bool
 	}{
-		{100 << 20, 0, minGrowthPercent},
-		{100 << 20, 300 << 20, 300},
-		{256 << 20, 1 << 40, 400},
-		{8 << 30, 1 << 40, minGrowthPercent},
-		{0, 8 << 20, 200},
+		"idle":                      {4 << 20, 8 << 20, time.Hour, false},
+		"small heap, too soon":      {100 << 20, 500 << 20, time.Second, false},
+		"small heap, interval over": {100 << 20, 500 << 20, collectionInterval, true},
+		"small heap, burst":         {100 << 20, maxHeadroomBytes, time.Second, true},
+		"large heap, little growth": {8 << 30, 3 << 30, time.Hour, false},
+		"large heap, grown by half": {8 << 30, 4 << 30, time.Second, true},
 	} {
-		if actual := computeGrowthPercent(test.liveBytes, test.headroomBytes); actual != test.expected {
-			t.Errorf("computeGrowthPercent(%d, %d) = %d, expected %d", test.liveBytes, test.headroomBytes, actual, test.expected)
+		if actual := isCollectionDue(test.liveBytes, test.allocatedBytes, test.elapsed); actual != test.expected {
+			t.Errorf("%s: isCollectionDue = %t, expected %t", name, actual, test.expected)
 		}
 	}
 }

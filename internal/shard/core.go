@@ -184,6 +184,9 @@ func (c *Core) NextWakeTime() int64 {
 	if c.hasRoom(classReport) {
 		wakeTime = min(wakeTime, c.planner.NextWakeTime())
 	}
+	if c.pipeline.heldCount > 0 {
+		wakeTime = min(wakeTime, c.pipeline.lastProposalTime+maxHoldTime)
+	}
 	if wakeTime <= c.getTime() {
 		return 0
 	}

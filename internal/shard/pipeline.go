@@ -7,6 +7,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
+// An entry costs each replica an fsync and two messages, whatever its size. So
+// while maxSmallEntries are uncommitted, fewer than minBatchChanges wait for
+// one of those to commit, for at most maxHoldTime milliseconds. At a low load
+// nothing waits.
+const (
+	maxSmallEntries = 2
+	minBatchChanges = 128
+	maxHoldTime     = 3
+)
+
 // pipeline holds the leader's uncommitted changes, and the effects that must
 // stay invisible until those commit.
 //
@@ -17,11 +27,13 @@ import (
 // proof from a read ticket, or from the commit of any later transaction.
 type pipeline struct {
 	proposer *proposer
-	// uncommitted holds the changes after the committed sequence. The last openCount are not yet with the proposer.
-	uncommitted fifo[*ledger.Change]
-	openCount   int
-	openEffects []func(error)
-	stages      fifo[stage]
+	// uncommitted holds the changes after the committed sequence. The last
+	// heldCount are not yet with the proposer, and the last openCount are the open stage's.
+	uncommitted          fifo[*ledger.Change]
+	heldCount, openCount int
+	lastProposalTime     int64
+	openEffects          []func(error)
+	stages               fifo[stage]
 	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
 	confirmedTicket uint64
@@ -39,6 +51,10 @@ func runEffects(effects []func(error), err error) {
 	for _, effect := range effects {
 		effect(err)
 	}
+}
+
+func (p *pipeline) shouldHold() bool {
+	return p.heldCount < minBatchChanges && p.proposer.countEntries() >= maxSmallEntries
 }
 
 // releaseBefore releases the stages that precede the committed transaction with the given sequence.
@@ -70,6 +86,7 @@ func (c *Core) collectChanges() {
 	for _, change := range c.planner.TakeChanges() {
 		c.finished.add(change.Transaction)
 		c.pipeline.uncommitted.push(change)
+		c.pipeline.heldCount++
 		c.pipeline.openCount++
 	}
 	for _, err := range c.planner.TakeErrors() {
@@ -78,17 +95,20 @@ func (c *Core) collectChanges() {
 	}
 }
 
-// closeStage hands the open stage's changes to the proposer.
+// closeStage closes the open stage, and hands the changes that are due to the proposer.
 func (c *Core) closeStage() (err error) {
 	p := &c.pipeline
 	c.captureSchedules()
 	if p.openCount > 0 {
 		p.stages.push(stage{sequence: c.state.Sequence(), effects: p.openEffects})
-		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.openCount:], c.runInBackground)
 	} else if len(p.openEffects) > 0 {
 		p.stages.push(stage{sequence: c.state.Sequence(), ticket: c.log.RequestRead(), effects: p.openEffects})
 	}
 	p.openCount, p.openEffects = 0, nil
+	if now := c.getTime(); p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
+		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.heldCount:], c.runInBackground)
+		p.heldCount, p.lastProposalTime = 0, now
+	}
 	if p.proposedBytes, err = p.proposer.getStatus(); errors.Is(err, consensus.ErrNotLeader) {
 		c.stepDown()
 		return nil

@@ -91,6 +91,12 @@ func (p *proposer) getStatus() (byteCount int, err error) {
 	return p.byteCount, p.err
 }
 
+func (p *proposer) countEntries() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.proposals.count()
+}
+
 // takeCommitted returns the changes of the oldest proposal if that is entry, and nil otherwise.
 func (p *proposer) takeCommitted(entry []byte) []*ledger.Change {
 	p.mutex.Lock()
