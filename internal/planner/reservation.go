@@ -22,7 +22,8 @@ const (
 )
 
 const (
-	// roomProbeCount bounds the cells on which one attempt tries to make room.
+	// roomProbeCount bounds the cells on which one attempt tries to make room,
+	// except for a large task that is critical or has work to lose.
 	roomProbeCount = 8
 	// An urgent task may postpone others if it is at most displacingSizeClasses
 	// below a large one. A smaller one is not worth the new decisions.
@@ -156,7 +157,11 @@ func (s *search) describeOutlook() outlook {
 // otherwise the cheapest.
 func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit force) *cellPlan {
 	var best *cellPlan
-	attemptCount, minLoad, start := 0, getMinLoad(task.Spec), max(now, task.Spec.EarliestStart)
+	remainingAttempts := roomProbeCount
+	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0) {
+		remainingAttempts = probeCount
+	}
+	minLoad, start := getMinLoad(task.Spec), max(now, task.Spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
 		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
 			return false
@@ -167,8 +172,8 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit for
 		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, rank, limit) && (best == nil || plan.isBetterThan(best)) {
 			best = plan
 		}
-		attemptCount++
-		return attemptCount == roomProbeCount ||
+		remainingAttempts--
+		return remainingAttempts == 0 ||
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
 	return best
