@@ -26,6 +26,13 @@ A leadership transfer refuses proposals while it lasts, and Raft resumes accepti
 state machine chains its transactions, so such a hole would void everything after it. A replica is therefore
 ready at most once a term, and a transfer that times out ends the term.
 
+A leader first stepped down after a log write of 2 s. That plus an election exceeds the planner's 2 s margin before
+a deadline, so it is now 1.2 s. A shorter limit makes a stall of shared storage more likely to look like the leader's
+own, so replicas report a slow disk at 0.9 s, and the leader stays unless a majority is healthy without it.
+
+With three hosts and eight busy loops pinned to one core, `BenchmarkCommitThroughput` ran for 10 s at 50 MB/s
+without an election.
+
 ## Clocks
 
 Checking the leader's clock periodically leaves a window in which a jump reaches the log, and ledger time

@@ -64,7 +64,7 @@ func (n *Node) tickLeader() {
 	switch deadline := n.leadership.transferDeadline; {
 	case deadline != 0 && n.uptime >= deadline:
 		n.stepDown("the leadership transfer timed out")
-	case !n.isDiskHealthy() && n.hasQuorumWithout(n.name, n.membership.GetVoters(), Survey{}):
+	case n.isWriteStuck(diskStallTimeout) && n.hasQuorumWithout(n.name, n.membership.GetVoters(), Survey{}):
 		n.stepDown("the disk is stalled or failing")
 	case deadline == 0 && !n.clock.isTrusted && n.TransferLeadership("") != nil && n.isReady():
 		// An unready leader stays, since it may be the only one that can bring a

@@ -28,9 +28,15 @@ const (
 	electionTimeout    = 700 * time.Millisecond
 	pingInterval       = 100 * time.Millisecond
 	peerTimeout        = 2 * time.Second
-	diskStallTimeout   = 2 * time.Second
 	writeRetryInterval = 500 * time.Millisecond
 	readRetryInterval  = 200 * time.Millisecond
+)
+
+// A disk is reported as unhealthy before its leader steps down. A stall of storage
+// that the replicas share then shows on the followers in time, and causes no election.
+const (
+	diskHealthTimeout = 900 * time.Millisecond
+	diskStallTimeout  = 1200 * time.Millisecond
 )
 
 // Flow control.

@@ -168,9 +168,12 @@ func (n *Node) CompleteWrite(write *Write) {
 	n.advance()
 }
 
-func (n *Node) isDiskHealthy() bool {
+func (n *Node) isDiskHealthy() bool { return !n.isWriteStuck(diskHealthTimeout) }
+
+// isWriteStuck reports whether the current write has failed or has exceeded timeout.
+func (n *Node) isWriteStuck(timeout time.Duration) bool {
 	queue := &n.writes
-	return queue.current == nil || queue.retryAt == 0 && n.uptime-queue.startedAt < diskStallTimeout
+	return queue.current != nil && (queue.retryAt != 0 || n.uptime-queue.startedAt >= timeout)
 }
 
 // ReportDurable says that the state machine holds the entries up to index durably.

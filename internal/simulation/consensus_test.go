@@ -108,7 +108,19 @@ func TestSlowNetworkPausesAndRestartsCauseNoElection(t *testing.T) {
 func TestLeaderWithStalledDiskStepsDown(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
 		leader.server.diskStalledUntil = c.Now() + time.Hour
-		c.waitForSuccessor(4*time.Second, leader)
+		leader.machine.(*logMachine).propose()
+		c.waitForSuccessor(1400*time.Millisecond, leader)
+	})
+}
+
+func TestStallOfSharedStorageCausesNoElection(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		expectedTerm := leader.readyTerm
+		for _, server := range c.servers {
+			server.diskStalledUntil = c.Now() + 5*time.Second
+		}
+		c.runFor(7 * time.Second)
+		c.require(leader.readyTerm == expectedTerm, "readyTerm = %d, expected %d", leader.readyTerm, expectedTerm)
 	})
 }
 
