@@ -114,16 +114,13 @@ func (r *run) selectEndpoint(ctx context.Context, senderIndex int) int {
 func makeMessage(request *load.Request) *umbrav1.SubmitTaskRequest {
 	spec := &umbrav1.TaskSpec{
 		PowerWatts: request.PowerWatts, Duration: durationpb.New(request.Duration), Deadline: timestamppb.New(request.Deadline),
-		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
+		CheckpointInterval: durationpb.New(request.CheckpointInterval), Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
 	}
 	if request.Platform != "" {
 		spec.Platforms = []string{request.Platform}
 	}
 	if !request.EarliestStart.IsZero() {
 		spec.EarliestStart = timestamppb.New(request.EarliestStart)
-	}
-	if request.CheckpointInterval > 0 {
-		spec.CheckpointInterval = durationpb.New(request.CheckpointInterval)
 	}
 	return &umbrav1.SubmitTaskRequest{Tenant: request.Tenant, RequestId: request.RequestID, Spec: spec}
 }

@@ -23,7 +23,7 @@ type Workload struct {
 	// Power and duration are log-normal with these means.
 	MeanPowerWatts float64
 	MeanDuration   time.Duration
-	// CheckpointShare is the share of jobs that commit one checkpoint.
+	// CheckpointShare is the share of jobs that commit one checkpoint. The others end before their first.
 	CheckpointShare float64
 	// StartDelay, if nonzero, makes each task wait between one and two times this long.
 	StartDelay time.Duration
@@ -123,7 +123,7 @@ func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request 
 	if len(g.Platforms) > 0 && random.Float64() < g.PinnedShare {
 		request.Platform = g.Platforms[g.platformTable.drawIndex(random)]
 	}
-	if random.Float64() < g.CheckpointShare {
+	if request.CheckpointInterval = time.Second + 2*duration; random.Float64() < g.CheckpointShare {
 		request.CheckpointInterval = (duration * 3 / 5).Truncate(time.Millisecond)
 	}
 	return request

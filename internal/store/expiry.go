@@ -17,6 +17,8 @@ import (
 const DefaultTaskRetention = 30 * 24 * time.Hour
 
 const (
+	// pointerMargin allows for a task that finishes after its deadline, as it may after an outage.
+	pointerMargin = 7 * 24 * time.Hour
 	// minimumExpiredKeys is how many more keys a write may delete than it schedules for deletion.
 	minimumExpiredKeys = 8192
 	// expiryRowBytes is the size at which a row takes no more tasks.
@@ -40,8 +42,8 @@ type expiryTable struct {
 
 func (e *expiryTable) addTask(task *ledgerpb.Task, now int64) {
 	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
-		// A pointer must outlive the task that it points to, which ends by its deadline.
-		now = max(now, task.Spec.GetDeadline())
+		// A pointer must outlive the task that it points to, which ends near its deadline.
+		now = max(now, task.Spec.GetDeadline()) + pointerMargin.Milliseconds()
 	}
 	const second = 1000
 	now += second - now%second

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -36,6 +37,8 @@ const (
 	maxMemTables  = 4
 	// Pebble charges memtables to the cache. If they displaced the Bloom filters, a lookup would take 20 times as long.
 	cacheBytes = 128<<20 + maxMemTables*memTableBytes
+	// backgroundRetryDelay is short because Pebble holds its mutex meanwhile.
+	backgroundRetryDelay = 100 * time.Millisecond
 	// corruptionMarker is a file whose presence makes Open set the store aside.
 	corruptionMarker = "CORRUPT"
 )
@@ -172,7 +175,8 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{s.config.Logger},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
+			BackgroundError: s.reportBackgroundError,
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
@@ -234,6 +238,16 @@ func (s *Store) acquire() error {
 		s.users.Add(1)
 	}
 	return s.err
+}
+
+// reportBackgroundError logs a failed flush or compaction, and delays the retry,
+// which Pebble would otherwise repeat at once for as long as the disk is full.
+func (s *Store) reportBackgroundError(err error) {
+	s.config.Logger.Error("a background write of the store failed", "error", err)
+	select {
+	case <-time.After(backgroundRetryDelay):
+	case <-s.stopped:
+	}
 }
 
 // reportCorruption stops the store and marks it as damaged.

@@ -243,6 +243,10 @@ func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	if id := f.findTask("a", "reused").GetId(); id != reused.Id || f.findTask("a", "pointer") == nil {
 		t.Errorf("task id = %d, pointer = %v, expected id %d and a pointer", id, f.findTask("a", "pointer"), reused.Id)
 	}
+	f.now += pointerMargin.Milliseconds()
+	if f.commit(&ledgerpb.Transaction{}); f.findTask("a", "pointer") == nil {
+		t.Error("the pointer expired within its margin")
+	}
 	f.now += retention
 	f.commit(&ledgerpb.Transaction{})
 	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableFinishedTasks: 0, tableExpiry: 0} {
