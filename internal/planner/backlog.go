@@ -252,24 +252,3 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 		p.setTier(w, p.findTier(task, w.owner))
 	}
 }
-
-// retryStartedTask tries to cover a started task on its own cell and then on
-// another. Once its reservation is over, its decision says that it waits.
-func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
-	task := copyTask(old)
-	if displaced, found := p.continueTask(now, task, forceEvict); found {
-		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
-		return
-	}
-	// A silent cell may have finished the job, and its liveness decides what happens otherwise.
-	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
-		return
-	}
-	why := p.findObstacle(now, task, p.fleet.cells[task.Cell], false)
-	if replaceProfile(now, task, nil); now >= computeExpiry(task) {
-		p.rejectExpired(now, task, why)
-	} else {
-		decideWithCause(now, task, why)
-	}
-	_ = p.commit(p.newTransaction(now, task))
-}

@@ -99,10 +99,11 @@ const (
 	forceEvict
 )
 
-// makeRoom adds the task, which has the class rank, to the draft if others can yield to it.
-func (c *cellPlan) makeRoom(task *ledgerpb.Task, rank class, limit force) bool {
+// makeRoom adds the task, which has the class rank, to the draft from earliestStart on, if others can yield to it.
+func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class, limit force) bool {
 	fixed := &c.planner.scratch.budget
 	demand := c.planner.newCellDemand(c.now, task, c.cell)
+	demand.Start = max(demand.Start, earliestStart)
 	c.holders = slices.DeleteFunc(c.holders, func(holder holder) bool {
 		if holder.task.Id == task.Id {
 			c.budget.RemoveProfile(holder.profile)

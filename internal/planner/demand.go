@@ -26,6 +26,9 @@ const (
 	minRun = 500
 )
 
+// moveAllowanceFactor times the wire time of its state lets a move wait for others on the backplane.
+const moveAllowanceFactor = 4
+
 // restoreBytesPerMillisecond is the rate at which an agent is expected to create or restore state.
 const restoreBytesPerMillisecond = 100_000
 
@@ -120,12 +123,25 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 	if ledger.NeedsObject(task.Spec) {
 		stagingTime := p.custodian.estimateStagingTime(task, cell.Cell)
 		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
+		demand.End -= p.computeMoveAllowance(task, cell)
 	}
 	demand.Headroom = cell.cut.getHeadroom(now)
 	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
 		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
 	}
 	return demand
+}
+
+// computeMoveAllowance returns the slack that the first profile of a task with
+// state must leave. A large task survives a cut only by moving, so while others
+// wait it starts only with time for that.
+func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int64 {
+	spec := task.Spec
+	if task.StartedAt != 0 || spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() || !p.fleet.isLarge(spec) {
+		return 0
+	}
+	slack := spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - spec.Duration
+	return min(moveAllowanceFactor*p.custodian.estimateTransferTime(cell.name, spec.StateBytes), slack/2)
 }
 
 // checkHost returns why cell cannot have an instance of the task, apart from power and heat.

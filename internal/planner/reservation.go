@@ -2,7 +2,6 @@ package planner
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -30,8 +29,6 @@ const (
 	displacingSizeClasses = 3
 	// A task displaces others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
-	// A stranded task waits moveDelayFactor times the wire time of its state before it moves.
-	moveDelayFactor = 10
 )
 
 // outlook is the result of an attempt to reserve a profile for a task.
@@ -50,6 +47,10 @@ func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (cause, bool) 
 		return cause{reason: umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED}, true
 	}
 	return p.checkQuota(task, owner)
+}
+
+func (p *Planner) isBacklogShort() bool {
+	return len(p.backlog.waiters) < max(minShortBacklog, len(p.fleet.all.members))
 }
 
 // computeBookingTime returns when a task of the class rank books, in a long backlog.
@@ -82,7 +83,7 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 	rank := p.classify(task, owner)
 	bookingTime := p.computeBookingTime(task, rank)
 	hasPrecedence := rank == classCritical || p.isCrowdedOut(owner)
-	isBacklogShort := len(p.backlog.waiters) < max(minShortBacklog, len(p.fleet.all.members))
+	isBacklogShort := p.isBacklogShort()
 	shouldWait := now < bookingTime && !hasPrecedence && (!isBacklogShort || rank < classStandard)
 	if shouldWait && !isBacklogShort {
 		estimate := search.describeOutlook()
@@ -113,7 +114,7 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
 			return nil
 		}
-		if plan := p.findRoom(s.now, task, rank, forcePostpone); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
+		if plan := p.findRoom(s.now, task, s.now, rank, forcePostpone); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
 			return plan
 		}
 		return nil
@@ -122,9 +123,9 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 	if !hasPrecedence && (!isUrgent || !isInterrupted && getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-displacingSizeClasses) {
 		return nil
 	}
-	plan := p.findRoom(s.now, task, rank, forcePostpone)
+	plan := p.findRoom(s.now, task, s.now, rank, forcePostpone)
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {
-		plan = p.findRoom(s.now, task, rank, forceEvict)
+		plan = p.findRoom(s.now, task, s.now, rank, forceEvict)
 	}
 	return plan
 }
@@ -155,13 +156,13 @@ func (s *search) describeOutlook() outlook {
 // findRoom returns a draft that makes room for the task on another cell than
 // its own, or nil. It takes the first draft that costs no task its profile, and
 // otherwise the cheapest.
-func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit force) *cellPlan {
+func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, rank class, limit force) *cellPlan {
 	var best *cellPlan
 	remainingAttempts := roomProbeCount
 	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0) {
 		remainingAttempts = probeCount
 	}
-	minLoad, start := getMinLoad(task.Spec), max(now, task.Spec.EarliestStart)
+	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
 		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
 			return false
@@ -169,7 +170,7 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit for
 		if _, isBlocked := p.checkHost(task, cell); isBlocked {
 			return false
 		}
-		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, rank, limit) && (best == nil || plan.isBetterThan(best)) {
+		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, start, rank, limit) && (best == nil || plan.isBetterThan(best)) {
 			best = plan
 		}
 		remainingAttempts--
@@ -177,65 +178,4 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, rank class, limit for
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
 	return best
-}
-
-// continueTask gives task, a new record of a started task that its reservation
-// no longer covers, a covering profile on its own cell if it can. It returns
-// the next revisions of the tasks that make room.
-func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*ledgerpb.Task, bool) {
-	cell, owner := p.fleet.cells[task.Cell], p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
-		return nil, false
-	}
-	var displaced []*ledgerpb.Task
-	demand := p.newCellDemand(now, task, cell)
-	profile, found := p.fitProfile(now, task, cell, &demand)
-	if !found {
-		plan := p.newCellPlan(now, cell)
-		if !plan.makeRoom(task, p.classify(task, owner), limit) {
-			return nil, false
-		}
-		profile, displaced = plan.incoming, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-	}
-	replaceProfile(now, task, profile)
-	p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
-	return displaced, true
-}
-
-// moveTask starts to move a started task to a cell where it can finish, making
-// room there if necessary. It reports whether the move has begun.
-func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
-	owner := p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
-		return false
-	}
-	transferTime, isWorthwhile := p.assessTransfer(now, task)
-	if !isWorthwhile {
-		return false
-	}
-	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now+transferTime, p.listPreferredCells(task),
-		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
-	for limit := forcePostpone; !found && limit <= forceEvict; limit++ {
-		if plan := p.findRoom(now, task, p.classify(task, owner), limit); plan != nil {
-			target = placement{plan.cell.Cell, toSegments(plan.incoming)}
-			displaced := plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-			found = len(displaced) == 0 || p.commit(p.newTransaction(now, displaced...)) == nil
-		}
-	}
-	return found && p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
-}
-
-// assessTransfer returns when the state of a started task would have reached
-// another cell, and whether to send it now. A cut may end, so the task first
-// waits in proportion to the cost of the move, as far as its slack allows.
-func (p *Planner) assessTransfer(now int64, task *ledgerpb.Task) (transferTime int64, isWorthwhile bool) {
-	if !ledger.NeedsObject(task.Spec) {
-		return 0, true
-	}
-	custodian := p.custodian
-	platform, byteCount := custodian.findPlatformOf(task.Cell), custodian.estimateMoveBytes(task)
-	queued, deferredAt := custodian.measurePipeline(now, platform), task.Decision.DecidedAt
-	delay := min(moveDelayFactor*custodian.estimateTransferTime(task.Cell, byteCount), (computeLatestStart(task)-deferredAt)/4)
-	return custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount),
-		now+minRetryDelay > deferredAt+delay && !queued.isFull(platform.getBackplaneRate())
 }

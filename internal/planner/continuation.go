@@ -1,0 +1,101 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// A stranded task waits moveDelayFactor times the wire time of its state before
+	// it moves, or its slack over moveDelayDivisor if that is less.
+	moveDelayFactor  = 10
+	moveDelayDivisor = 8
+)
+
+// retryStartedTask tries to cover a started task on its own cell and then on
+// another. Once its reservation is over, its decision says that it waits.
+func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
+	task := copyTask(old)
+	if displaced, found := p.continueTask(now, task, forceEvict); found {
+		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
+		return
+	}
+	// A silent cell may have finished the job, and its liveness decides what happens otherwise.
+	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
+		return
+	}
+	why := p.findObstacle(now, task, p.fleet.cells[task.Cell], false)
+	if replaceProfile(now, task, nil); now >= computeExpiry(task) {
+		p.rejectExpired(now, task, why)
+	} else {
+		decideWithCause(now, task, why)
+	}
+	_ = p.commit(p.newTransaction(now, task))
+}
+
+// continueTask gives task, a new record of a started task that its reservation
+// no longer covers, a covering profile on its own cell if it can. It returns
+// the next revisions of the tasks that make room.
+func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*ledgerpb.Task, bool) {
+	cell, owner := p.fleet.cells[task.Cell], p.getTenant(task.Tenant)
+	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
+		return nil, false
+	}
+	var displaced []*ledgerpb.Task
+	demand := p.newCellDemand(now, task, cell)
+	profile, found := p.fitProfile(now, task, cell, &demand)
+	if !found {
+		plan := p.newCellPlan(now, cell)
+		if !plan.makeRoom(task, now, p.classify(task, owner), limit) {
+			return nil, false
+		}
+		profile, displaced = plan.incoming, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+	}
+	replaceProfile(now, task, profile)
+	p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+	return displaced, true
+}
+
+// moveTask starts to move a started task to a cell where it can finish, making
+// room there if necessary. It reports whether the move has begun.
+func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
+	owner := p.getTenant(task.Tenant)
+	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
+		return false
+	}
+	transferTime, moveAt := p.planTransfer(now, task)
+	if moveAt > now {
+		w := p.backlog.waiters[task.Id]
+		p.setRetry(w, min(w.retry, moveAt))
+		return false
+	}
+	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now+transferTime, p.listPreferredCells(task),
+		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
+	for limit := forcePostpone; !found && limit <= forceEvict; limit++ {
+		if plan := p.findRoom(now, task, now+transferTime, p.classify(task, owner), limit); plan != nil {
+			target = placement{plan.cell.Cell, toSegments(plan.incoming)}
+			displaced := plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+			found = len(displaced) == 0 || p.commit(p.newTransaction(now, displaced...)) == nil
+		}
+	}
+	return found && p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+}
+
+// planTransfer returns how long the state of a started task would now take to
+// reach another cell, and the earliest time to send it. A cut may end, so the
+// task first waits in proportion to the cost of the move, as far as its slack allows.
+func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, moveAt int64) {
+	if !ledger.NeedsObject(task.Spec) {
+		return 0, now
+	}
+	custodian := p.custodian
+	platform, byteCount := custodian.findPlatformOf(task.Cell), custodian.estimateMoveBytes(task)
+	queued, deferredAt := custodian.measurePipeline(now, platform), task.Decision.DecidedAt
+	wireTime := custodian.estimateTransferTime(task.Cell, byteCount)
+	moveAt = deferredAt + min(moveDelayFactor*wireTime, (computeLatestStart(task)-deferredAt)/moveDelayDivisor)
+	if queued.isFull(platform.getBackplaneRate()) {
+		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
+	}
+	return custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount), moveAt
+}
