@@ -17,14 +17,15 @@ report), and an instance has one at a time. The first sketch had a state machine
 A move's pause is a power share of zero, not a driver state. Resuming after an abort therefore needs no
 operation that could fail or race with a capture.
 
-The simulation found one bug in this code in its first 23,000 seeds: a job could finish in the same
-`Advance` that admitted its move, and the admission loop then dereferenced the dropped move.
+The simulation found two bugs in this code that no other test did. A job could finish in the same `Advance`
+that admitted its move, and the admission loop then dereferenced the dropped move (1 seed in 5,000). And a
+capture could overlap the deletion of the same object under an earlier grant (1 in 30,000).
 
 ## Changing a grant does not delete data
 
 The plan was to delete an object whenever its grant changed. Keeping it is as safe, since a receipt names
 the grant under which it was issued, and it makes the next transfer a delta. What must not happen is a
-deletion that overlaps a push under the new grant, so the two exclude each other.
+deletion that overlaps a push or a capture under the new grant, so the two exclude each other.
 
 ## Exits are written late
 
@@ -60,4 +61,7 @@ that memory, so the default stayed.
 - Injected disk faults never reach a job's own writes, so every test passed while a really full disk
   failed healthy programs for good: they met `ENOSPC` and exited with 1. A failure on a disk that has less
   room than the job may use is now an interruption.
-- A capture's pause counted as run time, so a program with a large state would have been failed as an overrun.
+- The time that a program waited for its checkpoint counted as run time, so 15 s without a quorum failed a
+  healthy job as an overrun. So did a capture's pause.
+- Reconnecting within 20 ms seemed right. With 640 agents the handshakes starved the election: five leader
+  crashes left gaps of 233 to 734 ms in the answers, and 95 to 242 ms once the agents waited 0.1 to 0.6 s.

@@ -23,6 +23,11 @@ const (
 	silenceTimeout = 3 * agentpb.HeartbeatInterval
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
+	// A lost session is reopened after electionDelay and a random part of
+	// reconnectSpread, or the fleet's TLS handshakes would starve the election.
+	// A process with many cells is one of few, so it takes a smaller part.
+	electionDelay   = 100 * time.Millisecond
+	reconnectSpread = 600 * time.Millisecond
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// registrationRetryDelay follows a refused registration.
@@ -130,6 +135,7 @@ func (s *session) run() {
 			for _, c := range s.cells {
 				c.update(c.core.EndSession)
 			}
+			sleep(a.ctx, electionDelay+rand.N(reconnectSpread)/time.Duration(len(s.cells)))
 		}
 		if a.ctx.Err() != nil {
 			return

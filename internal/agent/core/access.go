@@ -17,8 +17,7 @@ func (c *Cell) MayRead(objectID uint64, peerCell string) bool {
 // versions older than the acknowledged one.
 func (c *Cell) BeginPush(objectID uint64, peerCell string) (grant uint64) {
 	o := c.findObject(objectID)
-	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) ||
-		o.operation != nil && o.operation.Kind == OperationDelete {
+	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) || o.isDeleting() {
 		return 0
 	}
 	o.isStored = true

@@ -127,8 +127,9 @@ func (c *Cell) dropCommit(j *job) {
 
 func (c *Cell) startCapture(j *job) {
 	k := j.commit
-	record := c.findObject(j.id).getRecord()
-	if record == nil && ledger.NeedsObject(j.task.Spec) {
+	o := c.findObject(j.id)
+	record := o.getRecord()
+	if ledger.NeedsObject(j.task.Spec) && (record == nil || o.isDeleting()) {
 		return
 	}
 	j.lastSequence++
@@ -143,7 +144,7 @@ func (c *Cell) startCapture(j *job) {
 		c.completeCapture(j, Result{Content: k.content})
 		return
 	}
-	c.getObject(j.id).isStored = true
+	o.isStored = true
 	c.startJobOperation(j, &Operation{
 		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
@@ -152,9 +153,9 @@ func (c *Cell) startCapture(j *job) {
 
 func (c *Cell) completeCapture(j *job, result Result) {
 	k := j.commit
-	if j.granted.power > 0 {
+	if rate := j.getWorkRate(); rate > 0 {
 		c.visitJob(j)
-		j.workDone = max(k.workDone, j.workDone-j.granted.power*result.PausedTime)
+		j.workDone = max(k.workDone, j.workDone-rate*result.PausedTime)
 	}
 	switch result.Status {
 	case StatusOK:

@@ -193,3 +193,40 @@ func TestInterruptedInstanceCommitsNothing(t *testing.T) {
 		t.Errorf("exit = %v with operations %v, expected only an interruption", exit, h.operations)
 	}
 }
+
+func TestWaitingForCheckpointIsNotRunTime(t *testing.T) {
+	task, object := newTask(1, watt, 12*second), newObject(1, nil)
+	task.Spec.Exec = &umbrav1.ExecJob{}
+	h := newHarness(t, task, object)
+	h.complete(core.OperationStart, core.Result{})
+	h.disconnect()
+	h.elapse(2 * second)
+	h.cell.RequestCheckpoint(1, 1)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposeRequested)
+	h.replicate("a", "b")
+	h.elapse(60 * second)
+	h.connect(task, object)
+	if progress := takeReport(h, (*pb.Report).GetProgress); progress.WorkDone != watt*2*second || len(h.operations) != 0 {
+		t.Errorf("progress = %v with operations %v, expected 2 s of work and no exit", progress, h.operations)
+	}
+}
+
+func TestJobThatKeepsFallingBehindReportsRarely(t *testing.T) {
+	h := newHarness(t, newTask(1, watt, 1_000*second))
+	h.setReading(core.Reading{})
+	h.elapse(999 * second)
+	if count := len(takeReports(h, (*pb.Report).GetProgress)); count < 2 || count > 12 {
+		t.Errorf("progress reports = %d, expected 2 to 12", count)
+	}
+}
+
+func TestCaptureWaitsForDeletionUnderEarlierGrant(t *testing.T) {
+	h := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{1}})
+	h.connect()
+	h.startJob(1, hour)
+	h.elapse(100 * second)
+	h.expectNoOperation(core.OperationCapture)
+	h.complete(core.OperationDelete, core.Result{})
+	h.capture(core.PurposePeriodic)
+}

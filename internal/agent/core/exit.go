@@ -14,9 +14,10 @@ const (
 	// agentExitCode is the exit code of an instance that the agent ends.
 	agentExitCode = -1
 	// After this many consecutive disk faults, an instance that cannot start, or
-	// cannot store its result, is reported as interrupted. They take about 1 s and 20 s.
+	// cannot store a version that it waits for, is reported as interrupted.
+	// They take about 1 s and 20 s.
 	maxStartFailures  = 5
-	maxResultFailures = 11
+	maxCommitFailures = 11
 )
 
 // NotifyExit records that a driver instance has ended by itself.
@@ -125,7 +126,8 @@ func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
 // carries on; one that depends on the disk to proceed is eventually given up.
 func (c *Cell) recordLocalFailure(j *job, message string) {
 	j.retry.recordFailure(c.now)
-	if count := j.retry.failureCount; j.phase == phaseStarting && count >= maxStartFailures || j.phase == phaseExited && count >= maxResultFailures {
+	count, isBlocked := j.retry.failureCount, j.phase == phaseExited || j.isWaiting
+	if j.phase == phaseStarting && count >= maxStartFailures || isBlocked && count >= maxCommitFailures {
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: message, Interrupted: true})
 	} else {
 		c.reportFailedCell(j, c.config.Name)

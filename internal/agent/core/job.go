@@ -55,6 +55,8 @@ type instance struct {
 	workDone, workTime int64
 	// progressAt is the earliest time of the next progress report.
 	progressAt int64
+	// progressSentAt is the time of the last one, or 0.
+	progressSentAt int64
 
 	// lastSequence numbers the versions. It continues from the restored checkpoint.
 	lastSequence uint64
@@ -65,10 +67,11 @@ type instance struct {
 	outputCount            uint64
 	unannouncedOutputCount int
 	// capturedWork is the work at the last capture.
-	capturedWork int64
-	checkpointAt int64
-	// The job waits for a checkpoint while requestTicket exceeds answeredTicket.
+	capturedWork                  int64
+	checkpointAt                  int64
 	requestTicket, answeredTicket uint64
+	// isWaiting tells whether a checkpoint request has been unanswered since workTime.
+	isWaiting bool
 
 	commit *commit
 	report pendingReport
@@ -97,9 +100,18 @@ func (c *Cell) isOwner(j *job) bool { return ledger.IsStarted(j.task) && j.task.
 // isCurrent reports whether the schedule shows the job's instance.
 func (c *Cell) isCurrent(j *job) bool { return c.isOwner(j) && j.task.Epoch == j.epoch }
 
+// getWorkRate returns the power that counts toward the job's run time. The time
+// that the job waits for a checkpoint is the cluster's, and does not.
+func (j *job) getWorkRate() int64 {
+	if j.isWaiting {
+		return 0
+	}
+	return j.granted.power
+}
+
 // visitJob brings the job's work up to date. It precedes every change of its power.
 func (c *Cell) visitJob(j *job) {
-	j.workDone += j.granted.power * (c.now - j.workTime)
+	j.workDone += j.getWorkRate() * (c.now - j.workTime)
 	j.workTime = c.now
 	if !j.isVisited {
 		j.isVisited = true
@@ -129,6 +141,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.followMove(j)
 		c.advanceCommit(j)
 	}
+	j.isWaiting = j.requestTicket > j.answeredTicket
 	c.updateDemand(j)
 }
 

@@ -79,9 +79,12 @@ func (o *object) getRecord() *ledgerpb.Object {
 	return o.record
 }
 
+// isDeleting reports whether the data of an earlier grant is being deleted. Nothing may be stored meanwhile.
+func (o *object) isDeleting() bool { return o.operation != nil && o.operation.Kind == OperationDelete }
+
 // mayRestore reports whether content is stored as far as the cell knows. o may be nil.
 func (o *object) mayRestore(content *ledgerpb.Content) bool {
-	if o.getRecord() == nil {
+	if o.getRecord() == nil || o.isDeleting() {
 		return false
 	}
 	if o.checked != nil && ledger.CompareVersions(o.checked, content) == 0 {

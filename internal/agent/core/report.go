@@ -126,23 +126,34 @@ func (c *Cell) scheduleWorkWake(j *job) {
 	if j.task.Spec.Exec != nil {
 		remainingWork += j.task.ExtraWork
 	}
-	if power := j.granted.power; power > 0 && remainingWork > 0 {
+	if power := j.getWorkRate(); power > 0 && remainingWork > 0 {
 		j.wakeBy(c.now + (remainingWork+power-1)/power)
 	}
-	isFallingBehind := j.phase == phaseStarting || j.granted != j.demand
+	isFallingBehind := j.phase == phaseStarting || j.getWorkRate() < j.demand.power
 	if !c.isSynchronized || !c.needsProgressReport(j, remainingWork) {
 		if isFallingBehind && c.isSynchronized {
 			j.wakeBy(c.now + firstProgressDelay*5)
 		}
 		return
 	}
-	if c.isDue(j, j.progressAt) {
+	if c.isDue(j, c.computeProgressTime(j)) {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{
 			Instance: j.identify(), WorkDone: j.workDone, Time: c.getLedgerTime(),
 		}}})
-		j.progressAt = c.now + progressInterval
+		j.progressSentAt, j.progressAt = c.now, c.now+progressInterval
 		j.wakeBy(j.progressAt)
 	}
+}
+
+// computeProgressTime returns when the job may next report its progress. Each
+// report can cost a decision, so a job that keeps falling behind waits until half
+// of what was left of its reservation has passed.
+func (c *Cell) computeProgressTime(j *job) int64 {
+	segments := j.task.Reservation
+	if j.progressSentAt == 0 || len(segments) == 0 {
+		return j.progressAt
+	}
+	return max(j.progressAt, (j.progressSentAt+segments[len(segments)-1].End-c.clockOffset)/2)
 }
 
 // needsProgressReport reports whether the reservation is too short and the
