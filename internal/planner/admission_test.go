@@ -1,9 +1,11 @@
 package planner
 
 import (
+	"fmt"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -184,4 +186,27 @@ func TestSettingsAreWrittenAtomicallyWithAudit(t *testing.T) {
 	expectEqual(t, "setting b", s.state.Setting("b"), nil)
 	s.execute(newCommand(&pb.Setting{Key: "a", Revision: 1}))
 	expectEqual(t, "setting a", s.state.Setting("a"), nil)
+}
+
+func TestEmptyCellsThatCannotHostDoNotHideOthers(t *testing.T) {
+	s := newTestShard(t, 3, 16)
+	for cell := range s.state.Cells("p1") {
+		s.submit("load-"+cell.Record.Name, 500, hour, 2*hour, onCell(cell.Record.Name))
+	}
+	for cell := range s.state.Cells("") {
+		if name := cell.Record.Name; cell.Record.Platform == "p0" {
+			s.publish(name, 2000, s.newStep(2*second, 200))
+		}
+	}
+	s.submit("a", 100, minute, hour)
+	s.expectDecision("a", accepted, "WITHIN_BUDGET")
+}
+
+func TestFutureReservationsLeaveSlotsForTasksThatStartNow(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("later", ledger.MaxTasksPerCell, 1, minute, 2*hour, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
+	s.submit("now", 100, minute, hour)
+
+	s.expectDecision(fmt.Sprint("later", maxBookedTasks), deferred, "INSUFFICIENT_JOB_SLOTS")
+	s.expectDecision("now", accepted, "WITHIN_BUDGET")
 }

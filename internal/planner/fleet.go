@@ -205,6 +205,9 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	f.power += cell.countedPower
 	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
 	key := min(free.Power, free.Heat)
+	if cell.TaskCount() >= ledger.MaxTasksPerCell {
+		key = 0
+	}
 	f.all.byFreeLoad.put(cell, key)
 	cell.platform.byFreeLoad.put(cell, key)
 }

@@ -13,6 +13,9 @@ import (
 // cells have room, which is less than a 35% cut leaves to customers.
 const maxCriticalCellPercent = 55
 
+// maxBookedTasks on a cell end its future reservations, which leaves slots for tasks that start now.
+const maxBookedTasks = ledger.MaxTasksPerCell * 3 / 4
+
 // placement is a profile that fits on a cell and finishes a task by its deadline.
 type placement struct {
 	cell    *ledger.Cell
@@ -74,6 +77,10 @@ func (s *search) probe(cell *cellEntry) bool {
 		if s.obstacle.reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
 			s.obstacle = obstacle
 		}
+		return false
+	}
+	if s.demand.LatestStart > s.now && s.task.Cell != cell.name && !ledger.IsStarted(s.task) && cell.TaskCount() >= maxBookedTasks {
+		s.obstacle = cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}
 		return false
 	}
 	if s.firstHost == nil {

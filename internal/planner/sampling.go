@@ -50,8 +50,8 @@ type sampler struct {
 }
 
 // sampleCells calls visit for up to count distinct schedulable cells that the
-// task may use, until visit returns true. With isForNow, it skips most cells
-// that have no room at present.
+// task may use, until visit returns true. With isForNow, it stops early if
+// no cell has room at present.
 func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow bool, visit func(*cellEntry) bool) {
 	f.rankCells(now)
 	f.sampleCount++
@@ -59,20 +59,21 @@ func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow 
 	spec, pools := task.Spec, f.listPools(task.Spec, buffer[:0])
 	s := sampler{fleet: f, seed: int(hashID(task.Id + hashID(uint64(now))))}
 	count = max(2, count/max(1, len(pools)))
-	lowestBucket := 0
+	// The present load says little about a task that starts later.
+	lowestBucket, isForLater := 0, spec.EarliestStart > now+freeWindow
 	if isForNow {
 		lowestBucket = getLoadBucket(getMinLoad(spec))
 	}
 	for index := range pools {
 		pool := pools[(s.seed+index)%len(pools)]
 		s.remaining = count
-		if f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
-			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit) {
+		if !isForLater && (f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
+			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit)) {
 			return
 		}
 		if len(pool.members) <= count {
 			s.remaining = count
-		} else if isForNow {
+		} else if isForNow && pool.byFreeLoad.findNext(getLoadBucket(getLoad(spec))+1) == bucketCount {
 			continue
 		}
 		if s.visitSome(pool.members, s.remaining, visit) {
