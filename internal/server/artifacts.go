@@ -44,7 +44,10 @@ func resolveArtifactKey(ctx context.Context, request artifactRequest) (*shardpb.
 }
 
 func (s *Server) findArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {
-	shard := s.loadView().FindHomeShard(key.Tenant, key.Name)
+	shard, err := s.findArtifactShard(ctx, key, false)
+	if err != nil {
+		return nil, err
+	}
 	object, err := s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifact{Artifact: key}})
 	if err == nil && object == nil {
 		err = status.Errorf(codes.NotFound, "artifact %q does not exist", key.Name)
@@ -64,8 +67,11 @@ func (s *Server) findCompleteArtifact(ctx context.Context, key *shardpb.Artifact
 // changeArtifact runs command, of which only the kind need be set.
 func (s *Server) changeArtifact(ctx context.Context, key *shardpb.ArtifactKey, command *ledgerpb.ArtifactCommand, audit *ledgerpb.AuditRecord) (*ledgerpb.Object, error) {
 	command.Tenant, command.Name = key.Tenant, key.Name
-	result, err := s.execute(ctx, s.loadView().FindHomeShard(key.Tenant, key.Name),
-		&ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Artifact{Artifact: command}})
+	shard, err := s.findArtifactShard(ctx, key, command.GetCreate() != nil)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Artifact{Artifact: command}})
 	return result.GetObject(), err
 }
 

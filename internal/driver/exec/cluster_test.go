@@ -40,6 +40,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"failed attempt is retried from its checkpoint", testRetry},
 		{"overrun is extended up to max_duration", testOverrun},
 		{"cooperating job moves from its last checkpoint", testCooperatingMove},
+		{"job that was moved before its first call starts again", testMoveBeforeFirstCall},
 		{"logs continue after the agent is killed", testAgentRestart},
 		{"upload survives the loss of its cell and its server", testUploadFailover},
 	} {

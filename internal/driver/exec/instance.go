@@ -100,7 +100,7 @@ func (i *instance) awaitExit() {
 	if exit == (driver.Exit{}) {
 		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
 	} else if i.points.mustRestart() {
-		exit.Failure = restartNotice
+		exit = driver.Exit{Interrupted: true}
 	} else {
 		i.saveLogsForRetry()
 	}
