@@ -143,7 +143,8 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 		t.report(RuleStaleCommit, revision.Received, "the task succeeded, but the instance of epoch %d did not exit with status 0", revision.Epoch)
 	}
 	const roundingTolerance = 20 * time.Millisecond
-	elapsed := revision.Received - findFirst(t.Revisions, (*Revision).IsStarted).Time
+	// On separate machines, the recorder's clock may be behind the ledger's.
+	elapsed := max(revision.Time, revision.Received) - findFirst(t.Revisions, (*Revision).IsStarted).Time
 	if t.FirstSubmit != nil && elapsed < t.FirstSubmit.Request.Duration-roundingTolerance {
 		t.report(RuleSuccessWithoutWork, revision.Received, "a job of %v succeeded %v after its start", t.FirstSubmit.Request.Duration, elapsed)
 	}
