@@ -1,0 +1,56 @@
+# When a waiting task gets its reservation
+
+**Problem.** The first planner (`c93a7ca`) booked the earliest future reservation for every task that could not
+start. Its goodput on the wave was 0.907 against a target of 0.94. On a workload with distant deadlines it was
+0.855, barely above the greedy baseline's 0.843.
+
+The evaluator showed why. Early requests with distant deadlines took the near future, so later urgent ones were
+rejected, and the backlog ran out while budget remained. The bound does the opposite: it keeps whatever can wait.
+
+## Workloads
+
+All figures are goodput in virtual time, one deterministic run each. Any change of policy reshuffles a run, which
+moves it by about 0.003 on 640 cells and 0.005 on 160. Smaller differences mean nothing.
+
+- **Wave**: `umbra scenario generate wave --seed N`. Seeds 1 to 6 were used for tuning, 11 and 12 for the ablations
+  and some late tuning, and 21 and 22 only for the final figures.
+- **Drain**: a throwaway generator, written so that the policy would not fit one generator. It has 160 cells, 300 s
+  of arrivals at 1.5 times the budget, log-normal power with a median of 22 W, and deadlines that are not clipped to
+  the end of the run.
+
+## Options
+
+Each row changes only the booking rule of `dd7da7e`.
+
+| Rule | Wave 11 | Wave 12 | Drain | Windows kept (wave 11) | Decisions a task (wave 11) |
+| --- | --- | --- | --- | --- | --- |
+| Book at once (batch tasks excepted) | 0.945 | 0.947 | 0.949 | 0.887 | 3.45 |
+| Never book in a long backlog; start only into free load | 0.946 | 0.945 | 0.897 | 0.998 | 1.89 |
+| **Book at a lead before the expiry** | 0.948 | 0.952 | 0.981 | 0.965 | 2.64 |
+
+The wave hardly separates them, because its deadlines end with the run. Tuned on the wave alone, the pure waitlist
+looked best for a while (0.955 against 0.949 on seed 2). On the drain workload it finished 54% of the largest tasks'
+work and 75% of the next size's, against 73% and 100%: free load comes in small pieces, and only a reservation makes
+a cell drain. That comparison also lacks postponement ([making-room.md](making-room.md)), which the same lead triggers.
+
+## What else was tried
+
+| Change | Result | Kept |
+| --- | --- | --- |
+| Book at a fraction of the original slack, not of the duration | Never separated from noise; it ranks a task by its history instead of its urgency | No |
+| A lead of 15%, 25% or 40% of the duration | Mean of five workloads 0.956, 0.956, 0.954 | 20% |
+| The same lead for large tasks as for small | 0.949 against 0.951; their finished share fell from 0.61 to 0.57 | Four times as long |
+| Book at once while fewer tasks wait than there are cells | Costs 0.001. A lightly loaded fleet gives every deferral a real window | Yes |
+| Rank batch tasks later by their whole duration | Costs 0.007 to 0.010 | A tenth, with a shorter lead |
+| No difference between batch and standard | Gains 0.001, but both finish 70% of their work, so the priority would mean nothing. With it: 64% and 73% | No |
+| Fill by slack for each watt, not by slack | Gains 0.001 to 0.002 now; 0.004 to 0.014 before small tasks could book | Yes |
+| Fill the largest task first | Loses 0.014 on one workload and gains 0.002 on another | No |
+
+**The price.** In the wave only a tenth of first deferrals have a reserved window; the others get an estimate, and
+a reservation later. The starting design expected most to have one.
+
+## An opening window
+
+With 50,000 waiting tasks and a forecast opening, booking all of them gave 0.928 and the waitlist gives 0.971, the
+same as when the opening is a surprise. No retry storm follows, because the cells pull from the queues: one visit
+of a cell starts as many tasks as fit.
