@@ -170,6 +170,9 @@ func (n *Node) indexEntries(r *replay) error {
 		n.state.LogLost, n.state.Commit = true, 0
 		return nil
 	}
+	if n.state.Commit > storage.getLastIndex() {
+		return fmt.Errorf("committed entries %d to %d are missing: %w", storage.getLastIndex()+1, n.state.Commit, wal.ErrCorrupt)
+	}
 	durable := r.durable
 	if durable.Index == 0 {
 		durable = bootstrapPosition
