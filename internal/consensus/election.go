@@ -32,8 +32,10 @@ const (
 // and any later confirmation meets that majority.
 type election struct {
 	leaderHeardAt time.Duration
-	formerLeader  string
-	campaignAt    time.Duration
+	// challengeDeadline, if not zero, is when a suspected leader must have been heard.
+	challengeDeadline time.Duration
+	formerLeader      string
+	campaignAt        time.Duration
 	// preVoteInterval and voteTimeout grow with each failed attempt.
 	preVoteInterval time.Duration
 	voteTimeout     time.Duration
@@ -56,7 +58,8 @@ func (n *Node) tickElection() {
 	switch {
 	case n.recovery.standing == StandingProbing:
 	case n.leader != "":
-		if n.uptime-n.election.leaderHeardAt >= electionTimeout {
+		deadline := n.election.challengeDeadline
+		if n.uptime-n.election.leaderHeardAt >= electionTimeout || deadline != 0 && n.uptime >= deadline {
 			n.abandonLeader()
 		}
 	default:
@@ -119,9 +122,9 @@ func (n *Node) campaignIfDue() {
 	if n.uptime < election.campaignAt || !n.isDiskHealthy() || !isVoter(n.membership, n.name) || n.isRemoved() {
 		return
 	}
-	// The first retry is quick: a peer may have ignored the pre-vote only because it
+	// The first retries are quick: a peer may have ignored the pre-vote only because it
 	// had not yet seen the leader's connection close.
-	election.preVoteInterval = min(max(2*election.preVoteInterval, TickInterval/2), maxPreVoteInterval)
+	election.preVoteInterval = min(max(election.preVoteInterval*5/4, TickInterval/2), maxPreVoteInterval)
 	election.campaignAt = n.uptime + n.addJitter(election.preVoteInterval)
 	election.grants = nil
 	_ = n.raft.Campaign() // Raft declines while a membership change is unapplied
@@ -265,7 +268,7 @@ func (n *Node) observeRaftState(ready raft.Ready) {
 		return
 	}
 	election := &n.election
-	election.grants = nil
+	election.grants, election.challengeDeadline = nil, 0
 	switch {
 	case n.leader != "":
 		election.preVoteInterval, election.voteTimeout, election.campaignAt = 0, 0, math.MaxInt64

@@ -51,6 +51,9 @@ func (n *Node) Step(message Message) {
 	}
 	peer, header := n.peers.getPeer(message.From), message.Header
 	peer.isOutdated = peer.isOutdated || header.GetIncarnation() != peer.header.GetIncarnation()
+	if message.From == n.leader {
+		n.election.challengeDeadline = 0
+	}
 	switch body := header.GetBody().(type) {
 	case *consensuspb.Header_Ping:
 		n.learnMembership(body.Ping.GetMembership())
@@ -60,7 +63,11 @@ func (n *Node) Step(message Message) {
 		n.acceptPong(peer, header, body.Pong)
 	case *consensuspb.Header_Resignation:
 		if n.isFromCurrentGeneration(header) && body.Resignation.GetTerm() == n.state.Term {
-			n.suspectLeader(message.From)
+			n.abandonIfLeader(message.From)
+		}
+	case *consensuspb.Header_Suspicion:
+		if n.isFromCurrentGeneration(header) && body.Suspicion.GetTerm() == n.state.Term {
+			n.challengeLeader()
 		}
 	default:
 		if n.acceptsRaftMessage(message) {

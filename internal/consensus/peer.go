@@ -154,10 +154,25 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 // harmless, since replicas that still hear the leader refuse pre-votes.
 func (n *Node) ReportPeerDown(name string) {
 	n.peers.getPeer(name).isOutdated = true
-	n.suspectLeader(name)
+	if name == n.leader && !n.isLeader() {
+		header := n.newHeader()
+		header.Body = &consensuspb.Header_Suspicion{Suspicion: &consensuspb.Suspicion{Term: n.state.Term}}
+		n.broadcast(header)
+	}
+	n.abandonIfLeader(name)
 }
 
-func (n *Node) suspectLeader(name string) {
+// challengeLeader follows a peer's suspicion. The kernel closes a killed server's
+// sockets one by one, so this replica's own reset may be tens of milliseconds away.
+// It gives the leader a few round trips to show that it is alive.
+func (n *Node) challengeLeader() {
+	if n.leader != "" && !n.isLeader() && n.election.challengeDeadline == 0 {
+		n.election.challengeDeadline = n.uptime + 2*TickInterval + 4*n.peers.getPeer(n.leader).roundTrip
+		n.sendPings()
+	}
+}
+
+func (n *Node) abandonIfLeader(name string) {
 	if name == n.leader && !n.isLeader() {
 		n.abandonLeader()
 		n.advance()

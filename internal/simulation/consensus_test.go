@@ -77,6 +77,14 @@ func TestLeaderCrashElectsSuccessorWithoutTimeout(t *testing.T) {
 	})
 }
 
+func TestOneObservedResetElectsSuccessorWithoutTimeout(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		leader.server.crash(true)
+		world.DrawOne(c.World, c.listFollowers(leader)...).reportPeerDown(leader.server.name)
+		c.waitForSuccessor(60*time.Millisecond, leader)
+	})
+}
+
 func TestSilentPartitionElectsSuccessorWithinOneSecond(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
 		c.blockLinks(func(from, to string) bool { return from == leader.server.name || to == leader.server.name })

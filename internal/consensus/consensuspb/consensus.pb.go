@@ -237,6 +237,7 @@ type Header struct {
 	//	*Header_Ping
 	//	*Header_Pong
 	//	*Header_Resignation
+	//	*Header_Suspicion
 	Body          isHeader_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +342,15 @@ func (x *Header) GetResignation() *Resignation {
 	return nil
 }
 
+func (x *Header) GetSuspicion() *Suspicion {
+	if x != nil {
+		if x, ok := x.Body.(*Header_Suspicion); ok {
+			return x.Suspicion
+		}
+	}
+	return nil
+}
+
 type isHeader_Body interface {
 	isHeader_Body()
 }
@@ -357,11 +367,17 @@ type Header_Resignation struct {
 	Resignation *Resignation `protobuf:"bytes,8,opt,name=resignation,proto3,oneof"`
 }
 
+type Header_Suspicion struct {
+	Suspicion *Suspicion `protobuf:"bytes,9,opt,name=suspicion,proto3,oneof"`
+}
+
 func (*Header_Ping) isHeader_Body() {}
 
 func (*Header_Pong) isHeader_Body() {}
 
 func (*Header_Resignation) isHeader_Body() {}
+
+func (*Header_Suspicion) isHeader_Body() {}
 
 // Ping asks a peer for its status.
 type Ping struct {
@@ -612,6 +628,51 @@ func (x *Resignation) GetTerm() uint64 {
 	return 0
 }
 
+// Suspicion says that the sender's connection to the leader of the term was reset.
+type Suspicion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspicion) Reset() {
+	*x = Suspicion{}
+	mi := &file_consensus_consensuspb_consensus_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspicion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspicion) ProtoMessage() {}
+
+func (x *Suspicion) ProtoReflect() protoreflect.Message {
+	mi := &file_consensus_consensuspb_consensus_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
+func (*Suspicion) Descriptor() ([]byte, []int) {
+	return file_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Suspicion) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
@@ -635,7 +696,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x19\n" +
-	"\blog_lost\x18\x04 \x01(\bR\alogLost\"\xbb\x02\n" +
+	"\blog_lost\x18\x04 \x01(\bR\alogLost\"\xf7\x02\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
@@ -646,7 +707,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\blog_lost\x18\x05 \x01(\bR\alogLost\x12+\n" +
 	"\x04ping\x18\x06 \x01(\v2\x15.umbra.consensus.PingH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\a \x01(\v2\x15.umbra.consensus.PongH\x00R\x04pong\x12@\n" +
-	"\vresignation\x18\b \x01(\v2\x1c.umbra.consensus.ResignationH\x00R\vresignationB\x06\n" +
+	"\vresignation\x18\b \x01(\v2\x1c.umbra.consensus.ResignationH\x00R\vresignation\x12:\n" +
+	"\tsuspicion\x18\t \x01(\v2\x1a.umbra.consensus.SuspicionH\x00R\tsuspicionB\x06\n" +
 	"\x04body\"\x8a\x01\n" +
 	"\x04Ping\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12)\n" +
@@ -675,6 +737,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\r \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
 	"membership\"!\n" +
 	"\vResignation\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
+	"\tSuspicion\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04termB@Z>github.com/kobalt-orbital/umbra/internal/consensus/consensuspbb\x06proto3"
 
 var (
@@ -689,7 +753,7 @@ func file_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Membership)(nil),  // 0: umbra.consensus.Membership
 	(*Base)(nil),        // 1: umbra.consensus.Base
@@ -698,19 +762,21 @@ var file_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Ping)(nil),        // 4: umbra.consensus.Ping
 	(*Pong)(nil),        // 5: umbra.consensus.Pong
 	(*Resignation)(nil), // 6: umbra.consensus.Resignation
+	(*Suspicion)(nil),   // 7: umbra.consensus.Suspicion
 }
 var file_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0, // 0: umbra.consensus.Base.membership:type_name -> umbra.consensus.Membership
 	4, // 1: umbra.consensus.Header.ping:type_name -> umbra.consensus.Ping
 	5, // 2: umbra.consensus.Header.pong:type_name -> umbra.consensus.Pong
 	6, // 3: umbra.consensus.Header.resignation:type_name -> umbra.consensus.Resignation
-	0, // 4: umbra.consensus.Ping.membership:type_name -> umbra.consensus.Membership
-	0, // 5: umbra.consensus.Pong.membership:type_name -> umbra.consensus.Membership
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: umbra.consensus.Header.suspicion:type_name -> umbra.consensus.Suspicion
+	0, // 5: umbra.consensus.Ping.membership:type_name -> umbra.consensus.Membership
+	0, // 6: umbra.consensus.Pong.membership:type_name -> umbra.consensus.Membership
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_consensus_consensuspb_consensus_proto_init() }
@@ -722,6 +788,7 @@ func file_consensus_consensuspb_consensus_proto_init() {
 		(*Header_Ping)(nil),
 		(*Header_Pong)(nil),
 		(*Header_Resignation)(nil),
+		(*Header_Suspicion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -729,7 +796,7 @@ func file_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_consensus_consensuspb_consensus_proto_rawDesc), len(file_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
