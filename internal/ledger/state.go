@@ -10,7 +10,6 @@
 package ledger
 
 import (
-	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -120,6 +119,11 @@ func ascendValues[V any](tree *btree.Map[string, V], from string) iter.Seq[V] {
 	}
 }
 
-func sortByID[R interface{ GetId() uint64 }](records map[uint64]R) []R {
-	return slices.SortedFunc(maps.Values(records), func(a, b R) int { return cmp.Compare(a.GetId(), b.GetId()) })
+// sortByID sorts the keys, because comparing records would miss the cache each time.
+func sortByID[R any](records map[uint64]R) []R {
+	sorted := make([]R, 0, len(records))
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		sorted = append(sorted, records[id])
+	}
+	return sorted
 }

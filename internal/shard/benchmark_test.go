@@ -116,3 +116,38 @@ func BenchmarkCore(b *testing.B) {
 	b.ReportMetric(float64(byteCount)/taskCount, "logged-B/task")
 	b.ReportMetric(float64(leader.state.TaskCount()), "live-tasks")
 }
+
+// BenchmarkRestart measures the loading of a million live tasks on 4,000 cells, and the memory that they take.
+func BenchmarkRestart(b *testing.B) {
+	const taskCount, tasksPerCall = 1_000_000, 1000
+	go heap.Tune(b.Context())
+	f := newFollower(b)
+	f.CloseSession(f.leadCells(4000).session)
+	for callIndex := range taskCount / tasksPerCall {
+		commands := make([]*ledgerpb.Command, tasksPerCall)
+		for index := range commands {
+			commands[index] = makeSubmit(fmt.Sprint("tenant-", index), strconv.FormatUint(rand.Uint64(), 36))
+			spec := commands[index].GetSubmit().Spec
+			spec.Duration += int64(callIndex)
+			spec.MaxDuration = spec.Duration
+		}
+		f.enqueue(nil, commands...)
+		f.settle()
+		if err := f.records.WaitUntilWritten(b.Context(), f.committedSequence); err != nil {
+			b.Fatal(err)
+		}
+	}
+	f.Core = nil
+	readLiveBytes := func() float64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return float64(memory.HeapAlloc)
+	}
+	emptyBytes := readLiveBytes()
+	for b.Loop() {
+		f.Core = must(NewCore(f.records, slog.New(slog.DiscardHandler)))
+	}
+	b.ReportMetric((readLiveBytes()-emptyBytes)/float64(f.state.TaskCount()), "heap-B/task")
+	b.ReportMetric(float64(f.state.TaskCount()), "live-tasks")
+}

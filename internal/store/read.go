@@ -8,54 +8,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
-
-// loadChunkRecords is the number of tasks or objects in one transaction of Load.
-const loadChunkRecords = 1024
 
 // message is a pointer to the record type R.
 type message[R any] interface {
 	*R
 	proto.Message
-}
-
-// Load passes every live record to visit, in an order that ledger.State.Load
-// accepts, and returns the log position that they reflect. It reads no history.
-// Nothing may have been appended since Open or InstallSnapshot.
-func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
-	progress, err := s.readProgress()
-	if err != nil {
-		return consensus.Position{}, err
-	}
-	chunk := &ledgerpb.Transaction{}
-	emitChunk := func() {
-		chunk.Sequence, chunk.Time = progress.Sequence, progress.Time
-		visit(chunk)
-		chunk = &ledgerpb.Transaction{}
-	}
-	err = errors.Join(
-		scanRecords(s, tablePolicy, func(policy *ledgerpb.Policy) { chunk.Policy = policy }),
-		scanRecords(s, tableQuotas, func(quota *ledgerpb.Quota) { chunk.Quotas = append(chunk.Quotas, quota) }),
-		scanRecords(s, tableSettings, func(setting *ledgerpb.Setting) { chunk.Settings = append(chunk.Settings, setting) }),
-		scanRecords(s, tableCells, func(cell *ledgerpb.Cell) { chunk.Cells = append(chunk.Cells, cell) }),
-		scanRecords(s, tableObjects, func(object *ledgerpb.Object) {
-			if chunk.Objects = append(chunk.Objects, object); len(chunk.Objects) == loadChunkRecords {
-				emitChunk()
-			}
-		}),
-		scanRecords(s, tableLiveTasks, func(task *ledgerpb.Task) {
-			if chunk.Tasks = append(chunk.Tasks, task); len(chunk.Tasks) == loadChunkRecords {
-				emitChunk()
-			}
-		}),
-	)
-	if err == nil {
-		emitChunk()
-	}
-	return getPosition(progress), err
 }
 
 // Lookup is the result of FindFinishedTasks.
