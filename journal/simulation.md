@@ -37,6 +37,7 @@ memory alive that the collector ran almost continuously. With `SetGCPercent(2000
 | 1 of 50,000 | A wiped follower rejects an append that it once acknowledged, and etcd/raft repeats that append at once. The loop lasted only until the follower's next ping, but with duplicated packets it grew exponentially: the run never ended and reached 35 GB. The leader now drops such rejections, and the simulation reports a message storm as a violation. |
 | 1 of 100,000 | A cell captured a checkpoint while the deletion of the same object, from an earlier release, was still running. The data leaked; in the other order it would have been erased under its own receipt. |
 | 3 of 100,000 | The first log segment was lost while it held the last entries. No gap showed, but the saved commit index lay beyond the log, and etcd/raft panicked at every start. That is now corruption, and the replica recovers from its peers. |
+| 1 of 100,000 (log) | A replica that had lost its log was reported as active before the record that says so was synced. With its disk full, it restarted as a lost one just after another disk was lost, and two lost logs of three stop the shard. |
 
 The third was first seen by a periodic check, in 6 of 2,000 seeds. Checking each transaction instead raised that to 309.
 

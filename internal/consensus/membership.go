@@ -135,7 +135,7 @@ func (n *Node) ChangeMembership(change MembershipChange, name string, survey Sur
 	case err != nil:
 		return false, err
 	case next == nil:
-		return n.writes.durableCommit >= n.membership.GetIndex(), nil
+		return n.writes.durableState.GetCommit() >= n.membership.GetIndex(), nil
 	case change == PromoteLearner && !n.isCaughtUp(name):
 		return false, nil
 	case n.hasQuorumWithout("", next.Voters, survey):

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 )
@@ -148,7 +149,7 @@ func OpenNode(config NodeConfig) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", config.Directory, err)
 	}
-	n.writes.durableCommit = n.state.Commit
+	n.writes.durableState = proto.CloneOf(n.state)
 	n.startIncarnation()
 	n.Tick()
 	return n, nil

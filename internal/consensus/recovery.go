@@ -35,6 +35,7 @@ type recovery struct {
 	// catchUpTarget is the end of the log of the leader of targetTerm.
 	catchUpTarget Position
 	targetTerm    uint64
+	isCaughtUp    bool
 	// matchedIndex is known, in this incarnation, to match the leader of matchedTerm.
 	matchedIndex uint64
 	matchedTerm  uint64
@@ -126,12 +127,16 @@ func (n *Node) checkCatchUp() {
 	}
 }
 
+// activate ends the restart rule once the disk, too, says that the log is whole. An
+// active replica allows the loss of another disk, so it must not restart as a lost one.
 func (n *Node) activate() {
-	n.logger.Info("replica is active", "term", n.state.Term, "last_index", n.last.Index)
-	n.recovery.standing = StandingActive
+	n.recovery.isCaughtUp = true
 	if n.state.LogLost {
 		n.state.LogLost = false
 		n.queueStateWrite()
+	} else if !n.writes.durableState.GetLogLost() && n.recovery.standing != StandingActive {
+		n.logger.Info("replica is active", "term", n.state.Term, "last_index", n.last.Index)
+		n.recovery.standing = StandingActive
 	}
 }
 
@@ -171,7 +176,7 @@ func (n *Node) adoptNewGeneration() {
 	if n.generation == n.newestMembership.GetGeneration() || !isIdle || !isMember(n.newestMembership, n.name) {
 		return
 	}
-	if n.last.Index > 0 || n.state.Term > 0 {
+	if n.last.Index > 0 {
 		n.logger.Warn("discarding the log: the group was recovered by force without this replica", "last_index", n.last.Index)
 	}
 	n.state = &consensuspb.State{LogLost: true}

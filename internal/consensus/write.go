@@ -28,11 +28,10 @@ type writeQueue struct {
 	updates []logUpdate
 	current *Write
 	// isExecuting is false while current waits for TakeWrite.
-	isExecuting bool
-	startedAt   time.Duration
-	retryAt     time.Duration
-	// durableCommit is the commit index in the last durable State.
-	durableCommit uint64
+	isExecuting  bool
+	startedAt    time.Duration
+	retryAt      time.Duration
+	durableState *consensuspb.State
 }
 
 // Write is a batch of disk work. Execute it, on any goroutine, and then pass it
@@ -154,7 +153,7 @@ func (n *Node) CompleteWrite(write *Write) {
 		case recordEntry:
 			n.storage.appendEntry(record.Payload.(*raftpb.Entry), write.locations[i])
 		case recordState:
-			queue.durableCommit = record.Payload.(*consensuspb.State).GetCommit()
+			queue.durableState = record.Payload.(*consensuspb.State)
 		case recordSnapshotIntent:
 			n.beginInstall(record.Payload.(*consensuspb.Base))
 		case recordReset:
@@ -163,6 +162,9 @@ func (n *Node) CompleteWrite(write *Write) {
 				n.snapshotPhase = snapshotIdle
 			}
 		}
+	}
+	if n.recovery.isCaughtUp {
+		n.activate()
 	}
 	n.releaseResponses(write.responses)
 	n.advance()

@@ -188,6 +188,25 @@ func TestRolledBackReplicaCannotHideCommittedEntries(t *testing.T) {
 	})
 }
 
+// TestRecoveredReplicaSurvivesImmediatePowerLoss loses a second disk, and all power, in
+// the instant in which the first replaced one is reported as active.
+func TestRecoveredReplicaSurvivesImmediatePowerLoss(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
+		c.syncLatency = 200 * time.Millisecond
+		for _, victim := range c.servers[:2] {
+			victim.crash(true)
+			victim.storage = newStorage(c.World)
+			for _, server := range c.servers {
+				server.start()
+			}
+			c.waitUntil(time.Minute, "the empty replica is active", func() bool { return victim.replicas[0].Status().Standing == consensus.StandingActive })
+			for _, server := range c.servers {
+				server.crash(true)
+			}
+		}
+	})
+}
+
 func TestClusterPowerLossRecoversWithExtendedQuorum(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
 		majority := c.voterCount/2 + 1
