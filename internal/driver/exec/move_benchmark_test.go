@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -29,7 +30,10 @@ var (
 const moveScript = `
 checksum() { { tail -c +100000001 state-1; cat /dev/null $(ls state-* | tail -n +2); } | cksum; }
 if ! test -e expected; then
-	seq $FILE_COUNT | xargs -P 8 -I @ sh -c "head -c $FILE_BYTES /dev/urandom > state-@"
+	for file in $(seq $FILE_COUNT); do
+		seq 0 50 $((FILE_MEGABYTES - 1)) | xargs -P 16 -I @ dd if=/dev/urandom of=state-$file bs=1MB count=50 seek=@ conv=notrunc status=none
+		truncate -s ${FILE_MEGABYTES}MB state-$file
+	done
 	checksum > expected
 	sync -f .
 fi
@@ -41,19 +45,24 @@ for step in $(seq 100000); do
 done`
 
 // BenchmarkMove moves a program with a large state twice over 10 Gb/s backplanes:
-// first with no copy anywhere, and then to a cell that has one. A pause is the
-// longest gap in the job's own log.
+// first with no copy anywhere, and then, given three cells, to one that has a copy.
+// A pause is the longest gap in the job's own log.
 func BenchmarkMove(b *testing.B) {
+	var disk unix.Statfs_t
+	mustSucceed(b, unix.Statfs(os.TempDir(), &disk))
+	if free, needed := int64(disk.Bavail)*disk.Bsize/1e6, int64(*moveMegabytes*(2+*moveCellCount)+1000); free < needed {
+		b.Fatalf("%s has %d MB free, expected at least %d", os.TempDir(), free, needed)
+	}
 	cluster := clustertest.Start(b, devcluster.NewShape(*moveCellCount, 1))
 	spec := newScriptSpec(moveScript)
-	spec.StateBytes, spec.Deadline = int64(*moveMegabytes+1)*1e6, timestamppb.New(time.Now().Add(5*time.Hour))
+	spec.StateBytes, spec.Deadline = int64(*moveMegabytes+50)*1e6, timestamppb.New(time.Now().Add(5*time.Hour))
 	spec.Duration, spec.CheckpointInterval = durationpb.New(time.Hour), durationpb.New(time.Hour)
 	spec.GetExec().Env = map[string]string{
-		"FILE_COUNT": strconv.Itoa(*moveFileCount), "FILE_BYTES": strconv.Itoa(*moveMegabytes * 1e6 / *moveFileCount),
+		"FILE_COUNT": strconv.Itoa(*moveFileCount), "FILE_MEGABYTES": strconv.Itoa(*moveMegabytes / *moveFileCount),
 	}
 	_, err := cluster.Tenant.Submit(b.Context(), "move", spec)
 	mustSucceed(b, err)
-	for index, name := range []string{"cold", "warm"} {
+	for index, name := range []string{"first", "second"} {
 		epoch := uint64(index + 1)
 		waitForTick(b, cluster, epoch)
 		time.Sleep(2 * time.Second)
@@ -61,14 +70,17 @@ func BenchmarkMove(b *testing.B) {
 		_, err = cluster.RunCommand(b, "cell", "drain", source)
 		mustSucceed(b, err)
 		resumedAt := waitForTick(b, cluster, epoch+1)
-		b.ReportMetric(resumedAt.Sub(startedAt).Seconds(), name+"-move-s")
-		b.ReportMetric(findLongestGap(readTicks(b, cluster), startedAt).Seconds(), name+"-pause-s")
+		fmt.Printf("%s move: %.2f s, pause %.2f s, peak RSS of an agent %.0f MiB\n", name,
+			resumedAt.Sub(startedAt).Seconds(), findLongestGap(readTicks(b, cluster), startedAt).Seconds(), readPeakMebibytes(b, cluster))
 		_, err = cluster.RunCommand(b, "cell", "restore", source)
 		mustSucceed(b, err)
 	}
 	if task, err := cluster.Tenant.Wait(b.Context(), "", "move", nil); task.GetState() != umbrav1.TaskState_TASK_STATE_SUCCEEDED || task.MoveCount != 2 {
 		b.Fatalf("task = %v, error = %v", task, err)
 	}
+}
+
+func readPeakMebibytes(b *testing.B, cluster *clustertest.Cluster) float64 {
 	var peakKibibytes int
 	for index := range *moveCellCount {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.FindProcess(fmt.Sprintf("p%d-c0", index)).FindProcessID()))
@@ -78,7 +90,7 @@ func BenchmarkMove(b *testing.B) {
 		mustSucceed(b, err)
 		peakKibibytes = max(peakKibibytes, kibibytes)
 	}
-	b.ReportMetric(float64(peakKibibytes)/1024, "agent-peak-RSS-MiB")
+	return float64(peakKibibytes) / 1024
 }
 
 func mustSucceed(b *testing.B, err error) {

@@ -1,0 +1,72 @@
+# Transfers: the receiver asks, and four streams carry
+
+## Problem
+
+A transfer must reach 10 Gb/s (1,250 MB/s) with TLS and verification, never heat its receiver past a
+limit that changes while it runs, and yield to more urgent ones. A source must send each byte once
+although three cells need it.
+
+## Requests are the credit
+
+Reading slowly does not limit what crosses the wire: the socket buffers of both ends and of anything in
+between fill at full speed first, and that is megabytes. So the receiver requests chunks by digest, 10 ms
+of its permitted rate at a time, and a sender sends nothing else. That one mechanism is also the
+deduplication, the resumption and the way to spread work over streams, and a push and a fetch differ only
+in who dials. It costs 32 bytes for each chunk.
+
+A hop in a chain is an ordinary sender that reads from its own unsealed packs. A slow third cell
+therefore does not slow the second, and a failed one does not fail it.
+
+Strict priority means that a transfer may rightly get nothing for minutes, so silence cannot be what
+shows a dead peer. Both sides send heartbeats.
+
+gRPC was not tried. Its flow control would have been a second window under this one.
+
+## Roofline
+
+A byte is hashed three times on one hop (the sender's read, the receipt, the read back from disk),
+encrypted, decrypted, written and synced. The disk bounds it: 1 GiB and one `fsync` ran at 1,699 and
+1,908 MB/s, and at 604 on first touching the virtual machine's memory. All cells of the benchmark share
+that disk, so two hops have half of it.
+
+## Each change alone
+
+`go test ./internal/checkpoint -run '^$' -bench . -benchtime 2x`, 1 GiB, TLS on loopback, ext4, on a quiet
+32-core AMD EPYC virtual machine. Each row changes one constant; three alternating runs, in MB/s.
+
+| One hop | Runs | Median against the design |
+| --- | --- | --- |
+| The design | 1,339, 1,401, 1,362 | |
+| One stream, not four | 442, 443, 415 | 0.32 |
+| Packs sealed at the end, not every 32 MiB | 881, 907, 855 | 0.65 |
+| One open pack, not four | 1,218, 1,268, 1,298 | 0.93 |
+| Read back from the page cache, not the disk | 1,453, 1,486, 1,401 | 1.07 |
+| Eight streams | 1,612, 1,623, 1,460 | 1.18 |
+
+| Other paths | Runs |
+| --- | --- |
+| Two hops, on one disk | 763, 842, 789 |
+| Capture of new data | 1,413, 1,871, 1,593 |
+| The same with one worker, not 16 | 941, 952, 855 |
+| Capture of a file that was touched but not changed | 16,376, 17,214, 16,483 |
+| The same with one worker | 1,892, 1,940, 1,691 |
+| Capture of a cached file | 10.0, 10.6 and 12.7 ms |
+| Restore, without a sync | 508, 2,816, 2,645 |
+
+One stream was expected to carry about 1 GB/s, as bare TLS does. It carried under half, because one
+goroutine decrypts, hashes and writes in turn. Eight streams are faster still, but four exceed the link,
+and each stream adds a window by which a delayed sender can burst. An honest read back costs 7%.
+
+The first attempt to measure the open packs ran on a shared machine, where one binary gave 657 to
+896 MB/s. Those runs decided nothing.
+
+## The pause of a move
+
+A move of a 2 GB program paused it for 1.3 to 1.6 s when no cell had a copy, and for 0.3 s when one had.
+The last delta was the same in both. The target was still restoring the pre-copy when the source paused.
+The target now withholds its receipt for a pre-copy until it has restored it, and the cold pause measured
+0.47 s on the quiet machine and 0.64 s on the shared one.
+
+What remains is hashing the files that the job has written. Capture, transfer and restore of one job do
+not overlap, so a single cold move takes several times its wire time; an evacuation overlaps those of
+different jobs.
