@@ -7,8 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
 type commandResult struct {
@@ -85,6 +87,18 @@ func TestGeneratedAndImportedScenariosHaveABound(t *testing.T) {
 		expectCommand(t, "scenario bound "+path, 0, "Goodput bound")
 	}
 	expectCommand(t, "scenario bound "+trace, exitFailure, "line 1: expected one JSON object")
+}
+
+func TestDistancesAreReadableAtEveryScale(t *testing.T) {
+	now := time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
+	for expected, instant := range map[string]time.Time{
+		"now": now, "in 1h30m": now.Add(90 * time.Minute), "45s ago": now.Add(-45 * time.Second), "in 30 days": now.AddDate(0, 0, 30),
+		"in 7972 years": now.AddDate(7972, 0, 0), "2026 years ago": now.AddDate(-2026, 0, 0),
+	} {
+		if actual := formatDistance(timestamppb.New(instant), now); actual != expected {
+			t.Errorf("formatDistance(%v) = %q, expected %q", instant, actual, expected)
+		}
+	}
 }
 
 func TestUserTextStaysText(t *testing.T) {

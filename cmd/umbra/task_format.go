@@ -31,9 +31,22 @@ func formatDistance(timestamp *timestamppb.Timestamp, now time.Time) string {
 	case distance == 0:
 		return "now"
 	case distance > 0:
-		return "in " + units.FormatDuration(distance)
+		return "in " + formatInterval(now, timestamp.AsTime())
 	default:
-		return units.FormatDuration(-distance) + " ago"
+		return formatInterval(timestamp.AsTime(), now) + " ago"
+	}
+}
+
+// formatInterval counts long intervals from Unix seconds, because a time.Duration holds only 292 years.
+func formatInterval(start, end time.Time) string {
+	const secondsPerDay, daysPerYear = 86400, 365.25
+	switch dayCount := float64(end.Unix()-start.Unix()) / secondsPerDay; {
+	case dayCount >= 2*daysPerYear:
+		return fmt.Sprintf("%.0f years", dayCount/daysPerYear)
+	case dayCount >= 4:
+		return fmt.Sprintf("%.0f days", dayCount)
+	default:
+		return units.FormatDuration(end.Sub(start).Round(time.Second))
 	}
 }
 

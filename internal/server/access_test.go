@@ -35,7 +35,7 @@ import (
 // expectedAccess states, apart from allowedRoles, the services and methods that each role may call.
 var expectedAccess = map[string]string{
 	"anonymous": "",
-	"tenant": "SubmitTask SubmitTasks PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks " +
+	"tenant": "SubmitTask SubmitTasks SubmitTaskBatch PlanTask GetTask ExplainTask CancelTask ListDecisions ListTasks WatchTasks " +
 		"ArtifactService OutputService GetTenant GetIdentity",
 	"approver":  "GetTask ExplainTask ListDecisions ListTasks WatchTasks ApproveTask GetIdentity",
 	"publisher": "PublishTelemetry GetIdentity",

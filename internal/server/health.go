@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
@@ -15,6 +16,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/dashboard"
 )
+
+const healthPollInterval = 250 * time.Millisecond
 
 // registerPages serves what is not an RPC.
 func (s *Server) registerPages() {
@@ -85,11 +88,37 @@ type healthService struct {
 }
 
 func (s *healthService) Check(_ context.Context, request *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	if _, isKnown := s.gateway.GetServiceInfo()[request.Service]; !isKnown && request.Service != "" {
+	servingStatus := s.getServingStatus(request.Service)
+	if servingStatus == grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, status.Errorf(codes.NotFound, "service %.100q does not exist", request.Service)
 	}
-	if s.checkReadiness() != nil {
-		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}, nil
+	return &grpc_health_v1.HealthCheckResponse{Status: servingStatus}, nil
+}
+
+// Watch sends the present status, and then each change.
+func (s *healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	var lastResponse *grpc_health_v1.HealthCheckResponse
+	for {
+		if servingStatus := s.getServingStatus(request.Service); lastResponse == nil || servingStatus != lastResponse.Status {
+			lastResponse = &grpc_health_v1.HealthCheckResponse{Status: servingStatus}
+			if err := stream.Send(lastResponse); err != nil {
+				return err
+			}
+		}
+		if !sleep(stream.Context(), healthPollInterval) {
+			return status.FromContextError(stream.Context().Err()).Err()
+		}
 	}
-	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}, nil
+}
+
+func (s *healthService) getServingStatus(service string) grpc_health_v1.HealthCheckResponse_ServingStatus {
+	if service != "" {
+		if _, isKnown := s.gateway.GetServiceInfo()[service]; !isKnown {
+			return grpc_health_v1.HealthCheckResponse_SERVICE_UNKNOWN
+		}
+	}
+	if s.checkReadiness() != nil {
+		return grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	}
+	return grpc_health_v1.HealthCheckResponse_SERVING
 }

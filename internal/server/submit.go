@@ -47,6 +47,19 @@ func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTas
 	return &umbrav1.SubmitTaskResponse{Task: convert.ToAPITask(decided.task, s.readLedgerTime().UnixMilli())}, nil
 }
 
+func (s *taskService) SubmitTaskBatch(ctx context.Context, batch *umbrav1.SubmitTasksRequest) (*umbrav1.SubmitTasksResponse, error) {
+	if err := checkBatchSize(batch); err != nil {
+		return nil, err
+	}
+	return s.answerBatch(ctx, batch.Requests), nil
+}
+
+func checkBatchSize(batch *umbrav1.SubmitTasksRequest) error {
+	var checker convert.Checker
+	checker.CheckCount("requests", len(batch.Requests), maxBatchRequests)
+	return checker.Err()
+}
+
 // SubmitTasks decides a stream's batches concurrently, and answers them in order.
 func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.SubmitTasksRequest, umbrav1.SubmitTasksResponse]) error {
 	ctx, cancel := context.WithCancel(stream.Context())
@@ -84,9 +97,8 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		if err != nil {
 			return err
 		}
-		var checker convert.Checker
-		if checker.CheckCount("requests", len(batch.Requests), maxBatchRequests); checker.Err() != nil {
-			return checker.Err()
+		if err := checkBatchSize(batch); err != nil {
+			return err
 		}
 		if err := window.Acquire(ctx, int64(len(batch.Requests))); err != nil {
 			return status.FromContextError(err).Err()

@@ -1375,11 +1375,12 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x0e.umbra.v1.TaskR\x05tasks\x12$\n" +
-	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\xed\x05\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\xbd\x06\n" +
 	"\vTaskService\x12G\n" +
 	"\n" +
 	"SubmitTask\x12\x1b.umbra.v1.SubmitTaskRequest\x1a\x1c.umbra.v1.SubmitTaskResponse\x12N\n" +
-	"\vSubmitTasks\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse(\x010\x01\x12A\n" +
+	"\vSubmitTasks\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse(\x010\x01\x12N\n" +
+	"\x0fSubmitTaskBatch\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse\x12A\n" +
 	"\bPlanTask\x12\x19.umbra.v1.PlanTaskRequest\x1a\x1a.umbra.v1.PlanTaskResponse\x12>\n" +
 	"\aGetTask\x12\x18.umbra.v1.GetTaskRequest\x1a\x19.umbra.v1.GetTaskResponse\x12J\n" +
 	"\vExplainTask\x12\x1c.umbra.v1.ExplainTaskRequest\x1a\x1d.umbra.v1.ExplainTaskResponse\x12G\n" +
@@ -1465,26 +1466,28 @@ var file_umbra_v1_task_service_proto_depIdxs = []int32{
 	31, // 23: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
 	0,  // 24: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
 	2,  // 25: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
-	5,  // 26: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
-	7,  // 27: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
-	9,  // 28: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
-	11, // 29: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
-	13, // 30: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
-	15, // 31: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
-	18, // 32: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
-	20, // 33: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
-	1,  // 34: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
-	3,  // 35: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
-	6,  // 36: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
-	8,  // 37: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
-	10, // 38: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
-	12, // 39: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
-	14, // 40: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
-	16, // 41: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
-	19, // 42: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
-	21, // 43: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
-	34, // [34:44] is the sub-list for method output_type
-	24, // [24:34] is the sub-list for method input_type
+	2,  // 26: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
+	5,  // 27: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
+	7,  // 28: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
+	9,  // 29: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
+	11, // 30: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
+	13, // 31: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
+	15, // 32: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
+	18, // 33: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
+	20, // 34: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
+	1,  // 35: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
+	3,  // 36: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
+	3,  // 37: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
+	6,  // 38: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
+	8,  // 39: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
+	10, // 40: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
+	12, // 41: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
+	14, // 42: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
+	16, // 43: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
+	19, // 44: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
+	21, // 45: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
+	35, // [35:46] is the sub-list for method output_type
+	24, // [24:35] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name

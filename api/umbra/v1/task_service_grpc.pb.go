@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TaskService_SubmitTask_FullMethodName    = "/umbra.v1.TaskService/SubmitTask"
-	TaskService_SubmitTasks_FullMethodName   = "/umbra.v1.TaskService/SubmitTasks"
-	TaskService_PlanTask_FullMethodName      = "/umbra.v1.TaskService/PlanTask"
-	TaskService_GetTask_FullMethodName       = "/umbra.v1.TaskService/GetTask"
-	TaskService_ExplainTask_FullMethodName   = "/umbra.v1.TaskService/ExplainTask"
-	TaskService_CancelTask_FullMethodName    = "/umbra.v1.TaskService/CancelTask"
-	TaskService_ApproveTask_FullMethodName   = "/umbra.v1.TaskService/ApproveTask"
-	TaskService_ListDecisions_FullMethodName = "/umbra.v1.TaskService/ListDecisions"
-	TaskService_ListTasks_FullMethodName     = "/umbra.v1.TaskService/ListTasks"
-	TaskService_WatchTasks_FullMethodName    = "/umbra.v1.TaskService/WatchTasks"
+	TaskService_SubmitTask_FullMethodName      = "/umbra.v1.TaskService/SubmitTask"
+	TaskService_SubmitTasks_FullMethodName     = "/umbra.v1.TaskService/SubmitTasks"
+	TaskService_SubmitTaskBatch_FullMethodName = "/umbra.v1.TaskService/SubmitTaskBatch"
+	TaskService_PlanTask_FullMethodName        = "/umbra.v1.TaskService/PlanTask"
+	TaskService_GetTask_FullMethodName         = "/umbra.v1.TaskService/GetTask"
+	TaskService_ExplainTask_FullMethodName     = "/umbra.v1.TaskService/ExplainTask"
+	TaskService_CancelTask_FullMethodName      = "/umbra.v1.TaskService/CancelTask"
+	TaskService_ApproveTask_FullMethodName     = "/umbra.v1.TaskService/ApproveTask"
+	TaskService_ListDecisions_FullMethodName   = "/umbra.v1.TaskService/ListDecisions"
+	TaskService_ListTasks_FullMethodName       = "/umbra.v1.TaskService/ListTasks"
+	TaskService_WatchTasks_FullMethodName      = "/umbra.v1.TaskService/WatchTasks"
 )
 
 // TaskServiceClient is the client API for TaskService service.
@@ -42,6 +43,8 @@ type TaskServiceClient interface {
 	SubmitTask(ctx context.Context, in *SubmitTaskRequest, opts ...grpc.CallOption) (*SubmitTaskResponse, error)
 	// SubmitTasks answers each batch with one response, in order.
 	SubmitTasks(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubmitTasksRequest, SubmitTasksResponse], error)
+	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
+	SubmitTaskBatch(ctx context.Context, in *SubmitTasksRequest, opts ...grpc.CallOption) (*SubmitTasksResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(ctx context.Context, in *PlanTaskRequest, opts ...grpc.CallOption) (*PlanTaskResponse, error)
 	GetTask(ctx context.Context, in *GetTaskRequest, opts ...grpc.CallOption) (*GetTaskResponse, error)
@@ -87,6 +90,16 @@ func (c *taskServiceClient) SubmitTasks(ctx context.Context, opts ...grpc.CallOp
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type TaskService_SubmitTasksClient = grpc.BidiStreamingClient[SubmitTasksRequest, SubmitTasksResponse]
+
+func (c *taskServiceClient) SubmitTaskBatch(ctx context.Context, in *SubmitTasksRequest, opts ...grpc.CallOption) (*SubmitTasksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubmitTasksResponse)
+	err := c.cc.Invoke(ctx, TaskService_SubmitTaskBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *taskServiceClient) PlanTask(ctx context.Context, in *PlanTaskRequest, opts ...grpc.CallOption) (*PlanTaskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -188,6 +201,8 @@ type TaskServiceServer interface {
 	SubmitTask(context.Context, *SubmitTaskRequest) (*SubmitTaskResponse, error)
 	// SubmitTasks answers each batch with one response, in order.
 	SubmitTasks(grpc.BidiStreamingServer[SubmitTasksRequest, SubmitTasksResponse]) error
+	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
+	SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error)
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
@@ -216,6 +231,9 @@ func (UnimplementedTaskServiceServer) SubmitTask(context.Context, *SubmitTaskReq
 }
 func (UnimplementedTaskServiceServer) SubmitTasks(grpc.BidiStreamingServer[SubmitTasksRequest, SubmitTasksResponse]) error {
 	return status.Error(codes.Unimplemented, "method SubmitTasks not implemented")
+}
+func (UnimplementedTaskServiceServer) SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitTaskBatch not implemented")
 }
 func (UnimplementedTaskServiceServer) PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanTask not implemented")
@@ -286,6 +304,24 @@ func _TaskService_SubmitTasks_Handler(srv interface{}, stream grpc.ServerStream)
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type TaskService_SubmitTasksServer = grpc.BidiStreamingServer[SubmitTasksRequest, SubmitTasksResponse]
+
+func _TaskService_SubmitTaskBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitTasksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).SubmitTaskBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_SubmitTaskBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).SubmitTaskBatch(ctx, req.(*SubmitTasksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _TaskService_PlanTask_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlanTaskRequest)
@@ -434,6 +470,10 @@ var TaskService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SubmitTask",
 			Handler:    _TaskService_SubmitTask_Handler,
+		},
+		{
+			MethodName: "SubmitTaskBatch",
+			Handler:    _TaskService_SubmitTaskBatch_Handler,
 		},
 		{
 			MethodName: "PlanTask",

@@ -1,5 +1,6 @@
 """Tests against the cluster of $UMBRA_CONFIG, which `go test ./clients/python` starts."""
 
+import io
 import json
 import os
 import random
@@ -8,14 +9,17 @@ import socket
 import tempfile
 import threading
 import unittest
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
 from pathlib import Path
+from unittest import mock
 from urllib.parse import urlsplit
 
 import umbra
 from umbra._transfer import resolve_output_path
+from umbra._transport import Server
 
 SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(seconds=0.1), deadline=timedelta(hours=1), synthetic=True)
 
@@ -80,6 +84,39 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.explain("once").version, 0)
         self.assertEqual(self.client.cancel("once").state, umbra.TaskState.CANCELLED)
         self.assertEqual([decision.version for decision in self.client.list_decisions("once")][:1], [1])
+
+    def test_submit_many_keeps_the_order_across_batches(self) -> None:
+        specs = {f"batch-{index}": replace(SPEC, power_watts=5000, labels={"i": str(index)}) for index in range(1100)}
+
+        results = self.client.submit_many(specs)
+
+        for request_id, task in results.items():
+            assert isinstance(task, umbra.Task)
+            self.assertEqual((task.request_id, task.labels), (request_id, specs[request_id].labels))
+        self.assertEqual(list(self.client.wait_many(list(specs))), list(specs))
+        with self.assertRaisesRegex(umbra.UmbraError, "not_found"):
+            self.client.wait_many([*specs, "missing"])
+
+    def test_submit_many_resends_only_requests_with_retryable_errors(self) -> None:
+        sent_ids: list[list[str]] = []
+        post = Server.post
+
+        @contextmanager
+        def refuse_last_request(
+            server: Server, method: str, headers: dict[str, str], body: bytes, timeout: float
+        ) -> Iterator[io.BytesIO]:
+            with post(server, method, headers, body, timeout) as response:
+                message = json.load(response)
+            sent_ids.append([request["requestId"] for request in json.loads(body)["requests"]])
+            if len(sent_ids) == 1:
+                message["results"][-1] = {"errorCode": 8, "errorMessage": "overloaded"}
+            yield io.BytesIO(json.dumps(message).encode())
+
+        with mock.patch.object(Server, "post", refuse_last_request):
+            results = self.client.submit_many({"answered": SPEC, "refused": SPEC})
+
+        self.assertEqual(sent_ids[:2], [["answered", "refused"], ["refused"]])
+        self.assertIsInstance(results["refused"], umbra.Task)
 
     def test_plan_gives_the_quantities(self) -> None:
         decision = self.client.plan(replace(SPEC, power_watts=5000))

@@ -6,9 +6,11 @@ import time
 from base64 import b64decode
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import chain
 from pathlib import Path
 from typing import Literal, Self, TypeVar
 
+from umbra._batch import split_into_batches, submit_batch
 from umbra._model import Decision, Message, Outcome, Task, TaskSpec, TaskState, list_strings
 from umbra._transfer import (
     TRANSFER_SILENCE_SECONDS,
@@ -26,6 +28,7 @@ StrPath = str | os.PathLike[str]
 DEVELOPMENT_TENANT = "example"
 MAX_CONCURRENT_CALLS = 16
 MAX_WATCHED_IDS = 100
+PAGE_SIZE = 1000
 # A server sends an empty response on an idle watch about once a second.
 WATCH_SILENCE_SECONDS = 3
 
@@ -124,20 +127,13 @@ class Client:
         return Task.from_message(self._transport.call("TaskService/SubmitTask", request)["task"])
 
     def submit_many(self, specs: Mapping[str, TaskSpec]) -> dict[str, Task | UmbraError]:
-        """Submit concurrently, and return each request ID's task or the error that refused it.
+        """Submit in concurrent batches, and return each request ID's task or the error that refused it.
 
         It raises UmbraError if the cluster stays unavailable. Calling it again with the same specs is safe.
         """
-
-        def submit_one(request_id: str) -> Task | UmbraError:
-            try:
-                return self.submit(request_id, specs[request_id])
-            except UmbraError as error:
-                if error.is_retryable or error.code == "unauthenticated":
-                    raise
-                return error
-
-        return dict(zip(specs, map_concurrently(submit_one, specs), strict=True))
+        requests = (self._get_key(request_id) | {"spec": spec.to_message()} for request_id, spec in specs.items())
+        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch), split_into_batches(requests))
+        return dict(zip(specs, chain.from_iterable(batches), strict=True))
 
     def plan(self, spec: TaskSpec) -> Decision:
         """Return the decision that spec would get now, and submit nothing."""
@@ -170,9 +166,12 @@ class Client:
         """Yield the tasks that match every argument."""
         task_filter: Message = {"tenant": self._tenant, "labels": dict(labels or {})}
         task_filter |= {"states": list_strings("states", states), "outcomes": list_strings("outcomes", outcomes)}
+        return self._list_matching_tasks(task_filter)
+
+    def _list_matching_tasks(self, task_filter: Message) -> Iterator[Task]:
         page_token = ""
         while True:
-            request = {"filter": task_filter, "pageSize": 1000, "pageToken": page_token}
+            request = {"filter": task_filter, "pageSize": PAGE_SIZE, "pageToken": page_token}
             page = self._transport.call("TaskService/ListTasks", request)
             yield from map(Task.from_message, page.get("tasks", []))
             if not (page_token := page.get("nextPageToken", "")):
@@ -225,11 +224,21 @@ class Client:
             try:
                 with self.watch(request_ids=list(request_ids) if len(request_ids) <= MAX_WATCHED_IDS else ()) as watch:
                     # The reads follow the first cursor, so no change falls between them and the watch.
-                    yield map_concurrently(self.get_task, request_ids)
+                    yield self._read_tasks(list(request_ids))
                     yield from watch.iterate_batches()
             except UmbraError as error:
                 if error.code != "out_of_range":
                     raise
+
+    def _read_tasks(self, request_ids: list[str]) -> list[Task]:
+        """Return the tasks in any order. A list needs every shard, so a few tasks are read one by one."""
+        tasks: list[Task] = []
+        if len(request_ids) > MAX_WATCHED_IDS:
+            for start in range(0, len(request_ids), PAGE_SIZE):
+                tasks += self._list_matching_tasks(
+                    {"tenant": self._tenant, "requestIds": request_ids[start : start + PAGE_SIZE]}
+                )
+        return tasks + map_concurrently(self.get_task, set(request_ids) - {task.request_id for task in tasks})
 
     def upload(self, path: StrPath, name: str | None = None, *, on_progress: ProgressCallback | None = None) -> str:
         """Store a file as an artifact, and return its name once it is replicated. It continues an earlier upload."""

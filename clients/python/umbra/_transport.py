@@ -125,13 +125,24 @@ class Transport:
 
     def call(self, method: str, request: Message, silence_timeout: float = 2) -> Message:
         """Return the response of a unary method."""
+        return self.call_until_complete(method, lambda: request, lambda _: None, silence_timeout)
+
+    def call_until_complete(
+        self,
+        method: str,
+        get_request: Callable[[], Message],
+        handle_response: Callable[[Message], None],
+        silence_timeout: float = 2,
+    ) -> Message:
+        """Like call, and also retry with a new request while handle_response raises a retryable UmbraError."""
         headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
-        body = encode_message(request)
 
         def attempt(server: Server, timeout: float) -> Iterator[Message]:
-            with server.post(method, headers, body, timeout) as response:
+            with server.post(method, headers, encode_message(get_request()), timeout) as response:
                 content = response.read()
-            yield json.loads(content)
+            message = json.loads(content)
+            handle_response(message)
+            yield message
 
         (message,) = self._retry(attempt, silence_timeout)
         return message

@@ -1,0 +1,58 @@
+"""Submission in batches."""
+
+from collections.abc import Iterable, Iterator
+
+from umbra._model import Message, Task
+from umbra._transport import Transport, UmbraError, encode_message
+
+MAX_BATCH_REQUESTS = 256
+MAX_BATCH_BYTES = 1 << 20
+# The Connect name of each gRPC status code, by number.
+ERROR_CODES = """ok canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
+    resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
+    unauthenticated""".split()  # noqa: SIM905
+
+
+def split_into_batches(requests: Iterable[Message]) -> Iterator[list[Message]]:
+    batch: list[Message] = []
+    batch_bytes = 0
+    for request in requests:
+        batch.append(request)
+        batch_bytes += len(encode_message(request))
+        if len(batch) == MAX_BATCH_REQUESTS or batch_bytes >= MAX_BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+    if batch:
+        yield batch
+
+
+def parse_result(request: Message, result: Message) -> Task | UmbraError:
+    if code := result.get("errorCode"):
+        return UmbraError(ERROR_CODES[code], result.get("errorMessage", ""))
+    return Task.from_message(result["task"] | {"spec": request["spec"]})
+
+
+def submit_batch(transport: Transport, requests: list[Message]) -> list[Task | UmbraError]:
+    """Return each request's task or final error, in order. Only requests with a retryable error are sent again."""
+    results: dict[int, Task | UmbraError] = {}
+
+    def list_unanswered_indexes() -> list[int]:
+        return [index for index in range(len(requests)) if index not in results]
+
+    def record_results(response: Message) -> None:
+        retryable_error = None
+        for index, message in zip(list_unanswered_indexes(), response["results"], strict=True):
+            result = parse_result(requests[index], message)
+            if isinstance(result, UmbraError) and result.is_retryable:
+                retryable_error = result
+            else:
+                results[index] = result
+        if retryable_error:
+            raise retryable_error
+
+    transport.call_until_complete(
+        "TaskService/SubmitTaskBatch",
+        lambda: {"requests": [requests[index] for index in list_unanswered_indexes()]},
+        record_results,
+    )
+    return [results[index] for index in range(len(requests))]
