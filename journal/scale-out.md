@@ -52,7 +52,7 @@ other rule fired.
 | 15 | 237,000 | 3.4 to 6.1 |
 
 That is at most 3.0 times for five times the servers; the target is 4. The hash gives every shard the same
-share, and a stream waits for all of them, so the slowest machine sets the rate: the same one was the busiest
+share, and a stream waits for all of them, so we infer that the slowest machine sets the rate: the same one was the busiest
 at 9 and at 15 servers, while others were half idle. A client's batch also splits into one call a shard, so
 calls shrink as shards are added. Clients that route to the home shard's leader would remove both effects.
 

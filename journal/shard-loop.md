@@ -20,7 +20,7 @@ half of what the loop has for a whole task.
 | --- | --- |
 | Read on the loop | Kept only as the fallback for an outdated lookup. |
 | A Bloom filter of all history in memory | Its memory and its rebuilding follow history, not live state. Not built. |
-| The caller reads first, and notes the store's sequence | Kept. The loop remembers the tasks that finished since, for 0.2 s or more. |
+| The caller reads first, and notes the store's sequence | Kept. The loop remembers the tasks that finished since, for at least 0.1 s. |
 
 The index key ends with the task's ID. Replicas expire tasks at their own times, so without it a slow
 replica's expiry could delete a later use of the same request ID.

@@ -11,7 +11,7 @@ A task is two transactions, its start and its exit, and 380 bytes of log. At 100
 | --- | --- | --- |
 | Log bandwidth | 38 MB/s | 388 MB/s through three replicas |
 | fsyncs | One an entry, of any size | About 1,000 a second |
-| Store, each replica | 22 to 26 µs a task: 2.5 cores | 16 cores for three replicas and the load |
+| Store, each replica | 23 to 26 µs a task: 2.5 cores | 16 cores for three replicas and the load |
 | All stages, three replicas and the load | 170 µs a task, measured at 50,000 a second | 160 µs |
 | **The serial loop** | 18 to 20 µs a task | **10 µs** |
 
@@ -39,9 +39,12 @@ the same time, or back to back, and the rows do not chain exactly.
 | The planner's own changes ([planner-cost.md](planner-cost.md)) | 28.4 to 22.7 | 19.9 to 18.2 |
 
 Huge pages were the largest gain: a TLB miss in a virtual machine walks two page tables, and Go does not ask
-for them. Prefetching is plain loads in short loops, whose misses the processor overlaps. It cut an exit from
-about 10 µs to 3. It does nothing for a submission, whose cell is unknown until the search ends, and little
+for them. Prefetching is plain loads in short loops, whose misses the processor overlaps. With it an exit
+takes 3 µs and a submission 8.5. It does nothing for a submission, whose cell is unknown until the search ends, and little
 for Go's string maps, whose lookup is too long for several to overlap.
+
+Pacing the collector by time landed together with huge pages, and its own gain was not measured; the first row
+has a fixed `GOGC`.
 
 Generated marshalling code (vtprotobuf) was considered and not built. Moving the encoder removes all of its
 time from the loop, not two thirds, and needs no second code generator.

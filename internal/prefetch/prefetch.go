@@ -42,6 +42,9 @@ func String(text string) Sink {
 //go:norace
 //go:nocheckptr
 func readLines(start unsafe.Pointer, size uintptr) Sink {
+	if size == 0 {
+		return 0
+	}
 	sum := *(*Sink)(unsafe.Add(start, size-1))
 	for offset := uintptr(0); offset < size; offset += cacheLineBytes {
 		sum += *(*Sink)(unsafe.Add(start, offset))
