@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -117,12 +118,15 @@ start them. Once "umbra backup report" shows an inventory from every cell, run
 		}
 		defer file.Close()
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
-		shards, err := server.RestoreBackup(command.Context(), config, file, *name)
+		shards, otherServers, err := server.RestoreBackup(command.Context(), config, file, *name)
 		if err != nil {
 			return err
 		}
-		return printResult(command, map[string]any{"restoredShards": shards}, func(rows *table) {
-			rows.addRow(fmt.Sprintf("Restored %s; this server gets any others from its peers. Start it.", formatCount(len(shards), "shard")))
+		return printResult(command, map[string]any{"restoredShards": shards, "otherRequiredServers": otherServers}, func(rows *table) {
+			rows.addRow(fmt.Sprintf("Restored %s. Start this server.", formatCount(len(shards), "shard")))
+			if len(otherServers) > 0 {
+				rows.addRow(fmt.Sprintf("The other shards have no leader until you also restore and start %s.", strings.Join(otherServers, ", ")))
+			}
 		})
 	}
 	return command

@@ -204,8 +204,24 @@ func (f *taskFollower) followUntilExpired(ctx context.Context, onChange func(*um
 	return nil
 }
 
+// readTasks returns each task's present state. A list needs every shard, so a few tasks are read one by one.
 func (f *taskFollower) readTasks(ctx context.Context) ([]*umbrav1.Task, error) {
+	const maxFilterIDs = 1000
+	listed := make([]*umbrav1.Task, len(f.tasks))
+	if len(f.tasks) > maxWatchedIDs {
+		for requestIDs := range slices.Chunk(slices.Sorted(maps.Keys(f.indexByID)), maxFilterIDs) {
+			for task, err := range f.cluster.ListTasks(ctx, &umbrav1.TaskFilter{Tenant: f.cluster.tenant, RequestIds: requestIDs}) {
+				if err != nil {
+					return nil, err
+				}
+				listed[f.indexByID[task.RequestId]] = task
+			}
+		}
+	}
 	return mapTasks(len(f.tasks), func(i int) (*umbrav1.Task, error) {
+		if listed[i] != nil {
+			return listed[i], nil
+		}
 		response, err := f.cluster.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: f.cluster.tenant, RequestId: f.tasks[i].RequestId})
 		return response.GetTask(), addTaskID("get", f.tasks[i].RequestId, err)
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -93,6 +94,42 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	}
 	evaluate[any](page, "fetch('fleet.json', {headers: {Authorization: 'Bearer ' + sessionStorage['umbra-token']}}).then((response) => document.title = response.status)")
 	page.waitUntil("document.title === '403'")
+}
+
+func TestDashboardShowsAMoveAndAnOutage(t *testing.T) {
+	page, shape := startBrowser(t), devcluster.NewShape(2, 1)
+	// At this rate the move takes 160 s.
+	shape.Fleet.BackplaneBitsPerSecond = 1e6
+	cluster := clustertest.Start(t, shape)
+	task, err := cluster.Tenant.Submit(t.Context(), "large-state", &umbrav1.TaskSpec{
+		PowerWatts: 100, Duration: durationpb.New(time.Hour), Deadline: timestamppb.New(time.Now().Add(24 * time.Hour)), StateBytes: 20e6,
+		Cells: []string{"p0-c0"}, Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
+	})
+	if err != nil || task.Cell != "p0-c0" {
+		t.Fatalf("task = %v, error %v, expected it on p0-c0", task, err)
+	}
+	page.perform(chromedp.Navigate(cluster.Config.Endpoints[0]))
+	page.submitField("#token", cluster.Config.OperatorToken)
+	page.clickText("nav a", "Moves")
+	page.waitForText("#lists", "No job is moving")
+
+	if _, err := cluster.Operator.Fleet.DrainCell(t.Context(), &umbrav1.DrainCellRequest{Cell: "p0-c0"}); err != nil {
+		t.Fatal(err)
+	}
+	for _, text := range []string{"large-state", "p0-c0", "p1-c0", "20 MB"} {
+		page.waitForText("#lists tbody tr", text)
+	}
+	page.saveScreenshot("moves")
+
+	server := cluster.Processes[slices.IndexFunc(cluster.Processes, func(process *devcluster.Process) bool { return process.Endpoint == cluster.Config.Endpoints[0] })]
+	server.Kill()
+	page.waitForText("#banner", "may be out of date")
+	page.waitForText("#lists", "large-state")
+	page.saveScreenshot("outage")
+	if err := server.Start(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	page.waitUntil("document.getElementById('banner').hidden && document.getElementById('sign-in').hidden")
 }
 
 // newCellLister lists a fleet of 16 cells a platform, and counts its calls.

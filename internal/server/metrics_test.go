@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -39,5 +40,16 @@ func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
 		if !strings.Contains(runbooks, "## "+match[1]+"\n") {
 			t.Errorf("alert %s has no runbook", match[1])
 		}
+	}
+}
+
+func TestAlertRulesPassTheirUnitTests(t *testing.T) {
+	t.Parallel()
+	path, err := exec.LookPath("promtool")
+	if err != nil {
+		t.Skip(err)
+	}
+	if output, err := exec.CommandContext(t.Context(), path, "test", "rules", "../../deploy/alerts_test.yml").CombinedOutput(); err != nil {
+		t.Fatalf("promtool: %v\n%s", err, output)
 	}
 }

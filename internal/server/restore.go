@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,40 +18,42 @@ import (
 )
 
 // RestoreBackup fills the empty data directory of a stopped server with the
-// shards of which it is the first replica, and returns their numbers. It is the
-// only voter of each until the other replicas, which start empty, have caught up.
+// shards of which it is the first replica. It is the only voter of each until the
+// other replicas, which start empty, have caught up. It returns the restored shards,
+// and the first replicas of the others, which have no leader until those are restored too.
 //
 // If name is set, the server also gets new credentials from the backup's secrets.
-func RestoreBackup(ctx context.Context, config Config, file *backup.File, name string) ([]uint32, error) {
+func RestoreBackup(ctx context.Context, config Config, file *backup.File, name string) (restoredShards []uint32, otherServers []string, err error) {
 	if err := provision.RequireEmpty(config.DataDirectory); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if name != "" {
 		if err := restoreCredentials(config.CredentialsDirectory, file.Directory(), name); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	current, err := directory.Load(config.CredentialsDirectory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if !current.DeriveTokenPublicKey().Equal(file.Directory().DeriveTokenPublicKey()) {
-		return nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", config.CredentialsDirectory)
+		return nil, nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", config.CredentialsDirectory)
 	}
-	var restored []uint32
 	for index, layout := range current.Shards {
 		if shardID := uint32(index); layout.Replicas[0] == credentials.Identity().Name {
 			if err := restoreShard(ctx, config, file, shardID, layout.Replicas[0]); err != nil {
-				return nil, fmt.Errorf("shard %d: %w; empty %s before the next attempt", shardID, err, config.DataDirectory)
+				return nil, nil, fmt.Errorf("shard %d: %w; empty %s before the next attempt", shardID, err, config.DataDirectory)
 			}
-			restored = append(restored, shardID)
+			restoredShards = append(restoredShards, shardID)
+		} else if !slices.Contains(otherServers, layout.Replicas[0]) {
+			otherServers = append(otherServers, layout.Replicas[0])
 		}
 	}
-	return restored, nil
+	return restoredShards, otherServers, nil
 }
 
 func restoreShard(ctx context.Context, config Config, file *backup.File, shardID uint32, serverName string) error {

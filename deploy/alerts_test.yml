@@ -1,0 +1,63 @@
+# Unit tests of alerts.yml: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy cluster raises no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="umbra-server", instance="a"}', values: 1x70}
+      - {series: 'umbra_server_shard_available{shard="0", instance="a"}', values: 1x70}
+      # One server that reaches no leader does not make the shard unavailable.
+      - {series: 'umbra_server_shard_available{shard="0", instance="b"}', values: 0x70}
+      - {series: 'umbra_replica_active{shard="0", replica="a"}', values: 0x5 1x65}
+      - {series: 'umbra_replica_disk_healthy{shard="0", replica="a"}', values: 1x70}
+      - {series: 'umbra_replica_clock_trusted{shard="0", replica="a"}', values: 1x70}
+      - {series: 'umbra_shard_planner_errors_total{shard="0"}', values: 0x70}
+      - {series: 'umbra_shard_overload_refusals_total{shard="0"}', values: 0+30x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.025"}', values: 0+1000x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.25"}', values: 0+1001x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="+Inf"}', values: 0+1001x70}
+      - {series: 'umbra_fleet_cells{shard="0", state="ready"}', values: 640x70}
+      # A link outage of 15 minutes.
+      - {series: 'umbra_fleet_cells{shard="0", state="unreachable"}', values: 16x15 0x55}
+      - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 0x70}
+      - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 0x70}
+      - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 5184000x70}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[70m])
+        eval_time: 70m
+        exp_samples: []
+
+  - name: each failure raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="umbra-server", instance="a"}', values: 0x70}
+      - {series: 'umbra_server_shard_available{shard="0", instance="b"}', values: 0x70}
+      - {series: 'umbra_replica_active{shard="0", replica="a"}', values: 0x70}
+      - {series: 'umbra_replica_disk_healthy{shard="0", replica="a"}', values: 0x70}
+      - {series: 'umbra_replica_clock_trusted{shard="0", replica="a"}', values: 0x70}
+      - {series: 'umbra_shard_planner_errors_total{shard="0"}', values: 0x65 1x5}
+      - {series: 'umbra_shard_overload_refusals_total{shard="0"}', values: 0+120x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.025"}', values: 0+900x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.25"}', values: 0+1000x70}
+      - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="+Inf"}', values: 0+1000x70}
+      - {series: 'umbra_fleet_cells{shard="0", state="lost"}', values: 1x70}
+      - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 16x70}
+      - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 1x70}
+      - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x70}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="UmbraShardUnavailable", severity="critical"}', value: 1}
+          - {labels: '{alertname="UmbraServerDown", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraReplicaInactive", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraReplicaDiskFailing", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraReplicaClockWrong", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraPlannerErrors", severity="critical"}', value: 1}
+          - {labels: '{alertname="UmbraSubmissionsSlow", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraOverloaded", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraCellsSilent", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraTelemetryStale", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraSafetyShareUnmet", severity="critical"}', value: 1}
+          - {labels: '{alertname="UmbraCertificateExpiring", severity="warning"}', value: 1}
