@@ -36,9 +36,10 @@ func (t *taskChecker) checkInstances() {
 		if event.Time > t.run.End.Time {
 			break
 		}
-		if event.Kind == JobStarted {
+		switch event.Kind {
+		case JobStarted:
 			t.checkStart(event)
-		} else if event.Kind == JobCopyReleased {
+		case JobCopyReleased:
 			t.checkRelease(event)
 		}
 	}
@@ -70,8 +71,9 @@ func (t *Task) findEvent(kind, cell string, version Version) *JobEvent {
 }
 
 // requiresEvidence reports whether the cell must have reported what it did for the commit of revision.
+// An incomplete history fails in any case, and what it lacks says nothing about the cell.
 func (t *taskChecker) requiresEvidence(cell string, revision *Revision) bool {
-	return revision.Received <= t.run.End.Time &&
+	return len(t.run.End.Errors) == 0 && revision.Received <= t.run.End.Time &&
 		!t.run.mayHaveLostEvents(cell, Interval{t.Revisions[0].Time, revision.Received + GracePeriod})
 }
 
@@ -204,9 +206,10 @@ func (t *Task) listCopies(checkpoint Checkpoint, at time.Duration) []string {
 	cells := slices.Clone(checkpoint.Holders)
 	for _, event := range t.Events {
 		if event.Version == checkpoint.Version && event.Time <= at {
-			if event.Kind == JobCopyVerified {
+			switch event.Kind {
+			case JobCopyVerified:
 				cells = append(cells, event.Cell)
-			} else if event.Kind == JobCopyReleased {
+			case JobCopyReleased:
 				cells = slices.DeleteFunc(cells, func(cell string) bool { return cell == event.Cell })
 			}
 		}

@@ -72,6 +72,10 @@ func (r faultRun) execute(t *testing.T) {
 	}
 }
 
+// getClusterSlots limits the runs of all the package's tests together. The promises
+// include deadlines, which servers that are starved of CPU time cannot keep.
+var getClusterSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag) })
+
 // runScenario plays events on the fleet of options.Shape, and logs the notes and the summary.
 func runScenario(t *testing.T, options Options, events []scenario.Event) (*report.Report, string) {
 	directory := filepath.Join(cmp.Or(*outputFlag, t.TempDir()), t.Name())
@@ -84,7 +88,9 @@ func runScenario(t *testing.T, options Options, events []scenario.Event) (*repor
 	if err := (scenario.Scenario{Fleet: options.Shape.Fleet, Events: slices.Values(events)}).WriteFile(options.ScenarioPath); err != nil {
 		t.Fatal(err)
 	}
+	getClusterSlots() <- struct{}{}
 	result, err := Run(t.Context(), options)
+	<-getClusterSlots()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,13 +117,8 @@ func readTaskLines(t *testing.T, directory string) (tasks []report.TaskLine) {
 // executeRuns runs more clusters at once than t.Parallel would on a small machine, since they mostly wait.
 func executeRuns(t *testing.T, runs []faultRun) {
 	var group sync.WaitGroup
-	slots := make(chan struct{}, *concurrencyFlag)
 	for _, run := range runs {
-		slots <- struct{}{}
-		group.Go(func() {
-			defer func() { <-slots }()
-			t.Run(run.name, run.execute)
-		})
+		group.Go(func() { t.Run(run.name, run.execute) })
 	}
 	group.Wait()
 }

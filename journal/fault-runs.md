@@ -1,0 +1,73 @@
+# Fault runs on real processes: what they found
+
+## Method
+
+Faults need no root, so that they run in CI and in the demo. Isolation is a connection wrapper that holds bytes, end of
+file and `Close` until the link returns; a firewall rule would need root, and a closed socket would tell the peer at once,
+which a lost link does not. A process has one injector. Per-cell faults inside a multi-cell agent were dropped in
+favour of giving each fault's target its own process, which kills and pauses need anyway.
+
+## Faults found
+
+| Finding | Root cause | Fix |
+| --- | --- | --- |
+| P2 in the first demo: 1,220 W reserved where the cell had 1,188 W | The simulator sampled a rising ramp later than its own forecast rose, and the ledger booked on the forecast. | Resample at each forecast step, and let forecast rises start 200 ms late. |
+| P2 on the wave, by 2 to 20 mW, 463 times | The published limit was evaluated a fraction of a millisecond after the applied one, on a rising ramp. | Publish at most what is applied. |
+| P4: deferrals that stood up to 4.6 s after the deadline | Fencing a cell deferred its jobs, and only the next transaction rejected those without time left. | Reject in the fencing transaction. |
+| A job that had exited missed its deadline by waiting 4.4 s to commit | One designated holder was isolated, and was replaced only after a timeout. | Replace an unreachable holder when a commit waits. |
+| P2: one publication took 13.8 s with commits of 1 to 2 s | The client cancelled each attempt on silence just before it would have succeeded, and the publisher's timeout fell back to 1 s after every success. | Hedge instead of cancelling; a constant timeout. |
+| A 2 s job needed 13 extensions and 14 s | Each extension was padded by 200 ms, and arrived after its own end. | Grow the padding. |
+| P4 by arithmetic, seen in no run | A stalled disk was noticed after 2 s, and the margin before a deadline is 2 s. | Notice it after 1.2 s. |
+| Gaps of 233 to 734 ms after SIGKILL | See below. | |
+
+Three findings were the checker's or the runner's own.
+
+- **Truncated time.** Ledger time is whole milliseconds. A booking with ledger time 34.941000 s answered a rise at 34.941050 s,
+  and so appeared to precede it. The first guess was another simulator bug, since the last two had looked the same.
+  A transaction now counts from the end of its millisecond, which also judges shedding 1 ms more strictly. The change was reviewed independently.
+- **Two clocks.** On separate machines, 15 of 143,040 jobs seemed about 20 ms too short, because the start was in ledger
+  time and the end in the recorder's.
+- **A stalled recorder.** The simulator's 3 s keepalive, meant for frozen agents, also dropped the runner's connection during a
+  stall of the host. The check failed, rightly, as incomplete.
+
+One failed task was no fault. Two of its three copies were corrupted and the third was rolled back within 1.3 s. The checker now
+accepts a lost checkpoint only if every holder had such a fault.
+
+## Failover with 640 agents
+
+A small cluster failed over in 33 ms, and the full one in 332 ms. Gaps in answers at five kills of `t8-kill`, on a shared machine:
+
+| Build | Gaps (ms) |
+| --- | --- |
+| Agents redial after 5 to 20 ms | 700, 734, 570, 374, 233 |
+| Agents redial after 100 to 600 ms | 100, 95, 108, 242, 130 |
+
+The agents' TLS handshakes took the cores that the election needed, and those that the kernel needed to close the dead
+process. What remained was the kernel itself: about 25 ms to free the leader's memory, then 50 ms to close 650 sockets one by
+one. One follower saw the close at the start of that and the other at the end, and refused to vote until then. The
+election took 8 ms. The first follower now tells the others.
+
+## Starvation is a fault that the promises do not cover
+
+With load averages of 200 to 500 on 32 cores, whole processes stood still for 2 to 5 s. No run broke P1, P3 or P5 then, but some broke P4 (by 18 ms to
+13 s) or published a limit late. Those promises are deadlines, and need servers that get CPU time. No limit, timing or seed of a test was changed
+for this. The runs were repeated after the fixes above, with the clusters' data on tmpfs and fewer of them at once.
+
+## Separate machines
+
+Commit `7b8c11f`; 12 virtual machines. Five servers on three sites, 20, 60 and 80 ms apart; 640 agent processes on six machines, 20 to
+60 ms from the servers; the eclipse wave at 400 requests/s for 200 s. Power loss dropped unsynced writes.
+
+| Time (s) | Fault |
+| --- | --- |
+| 19 to 28 | Power loss of the leader |
+| 45, 47 | A follower is destroyed, then a platform's machine |
+| 55 | A cell with 69 jobs degrades |
+| 68 to 74 | Power loss of another platform |
+| 88 to 94 | Power loss of all four remaining servers |
+| 115 to 128 | The leader is partitioned |
+
+There was no violation and no anomaly in 154,797 calls and 266,643 commits. All 72,092 requests were answered, and goodput was 0.927. The 69 jobs
+moved in 2.4 s, with a server and a platform already gone; no fault began during those seconds. The 32 canary jobs of the two platforms succeeded. The only elections were the three that the faults
+forced. Before the first fault, p50 was 45 ms and p99 221 ms; that tail was not investigated. After the total power loss, the election took 2.7 s.
+88 jobs of the destroyed platform were still waiting out its grace period at the end.
