@@ -43,7 +43,7 @@ a cell drain. That comparison also lacks postponement ([making-room.md](making-r
 | Book at once while fewer tasks wait than there are cells | Costs 0.001. A lightly loaded fleet gives every deferral a real window | Yes |
 | Rank batch tasks later by their whole duration | Costs 0.007 to 0.010 | A tenth, with a shorter lead |
 | No difference between batch and standard | Gains 0.001, but both finish 70% of their work, so the priority would mean nothing. With it: 64% and 73% | No |
-| Fill by slack for each watt, not by slack | Gains 0.001 to 0.002 now; 0.004 to 0.014 before small tasks could book | Yes |
+| Fill by slack for each watt, not by slack | Gains 0.001 to 0.002 now; before small tasks could book, from -0.007 to +0.014 on five workloads | Yes |
 | Fill the largest task first | Loses 0.014 on one workload and gains 0.002 on another | No |
 
 **The price.** In the wave only a tenth of first deferrals have a reserved window; the others get an estimate, and
@@ -54,3 +54,20 @@ a reservation later. The starting design expected most to have one.
 With 50,000 waiting tasks and a forecast opening, booking all of them gave 0.928 and the waitlist gives 0.971, the
 same as when the opening is a surprise. No retry storm follows, because the cells pull from the queues: one visit
 of a cell starts as many tasks as fit.
+
+## Result
+
+| Workload | Baseline | Greedy | Now, virtual time | Now, 640 agent processes |
+| --- | --- | --- | --- | --- |
+| Wave, seed 1 | 0.908 (0.907 on a cluster) | 0.868 | 0.949 | |
+| Wave, seed 21 | | 0.859 | 0.956 | 0.955 |
+| Wave, seed 22, without state | | 0.869 | 0.949 | |
+| Backlog of 50,000 | 0.966 | 0.961 | 0.971 | 0.971 (seed 23) |
+| A day of 200,000 tasks on Iridium orbits | 0.926 | 0.899 | 0.969 | |
+| The Alibaba trace | 0.941 | 0.599 | 0.975 | |
+| Wave at 0.8 of the budget, 160 cells | 0.901 | 0.939 | 0.948 | |
+
+Each figure is one run; the cluster runs are of `7b8c11f` on an idle 32-core AMD EPYC guest. The evaluator has
+agreed with a cluster within 0.004 each time that the two were compared. The last row does not halve the greedy
+baseline's loss: what goes unplaced there is almost all tasks of 900 W and more, which the baseline fits by moving
+every other job for free.

@@ -1,7 +1,7 @@
 # Cuts, large tasks and making room
 
-**Problem.** In the wave, tasks of 900 W and more are 2.5% of the requests and about 30% of the work. The first
-planner finished 27% of that work. Once the fleet was saturated it drew 97 to 99% of its budget, so packing was not
+**Problem.** In the wave, tasks of 900 W and more are 2.5% of the requests and 27% of the work. The first
+planner finished little more than a quarter of that work. Once the fleet was saturated it drew 97 to 99% of its budget, so packing was not
 the main loss. The losses were large jobs that a surprise cut stranded (1.3 to 2% of the budget), the idle end of
 the run, and 0.7 extra decisions a task during ramps.
 
