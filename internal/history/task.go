@@ -13,6 +13,18 @@ type Revision struct {
 	TaskRecord
 }
 
+// GetStateAt returns the state at a time at which the revision is current. A
+// started job alternates between running and suspended by its profile, without a commit.
+func (r *Revision) GetStateAt(at time.Duration) string {
+	if r.State != StateRunning && r.State != StateSuspended {
+		return r.State
+	}
+	if slices.ContainsFunc(r.Reservation, func(segment Segment) bool { return segment.Power > 0 && segment.Start <= at && at < segment.End }) {
+		return StateRunning
+	}
+	return StateSuspended
+}
+
 // Task is everything that a history holds about one task.
 type Task struct {
 	TaskKey

@@ -107,7 +107,7 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	request, first := task.FirstSubmit.Request, task.Revisions[0]
 	revisions := task.Revisions[:slices.Index(task.Revisions, last)+1]
 	g.FirstOutcomes[first.Decision.Outcome]++
-	g.FinalStates[last.State]++
+	g.FinalStates[last.GetStateAt(end)]++
 	g.reserved.add(len(first.Reservation) > 0)
 	g.decisions.add(float64(last.Decision.Version))
 	g.moves.add(float64(last.MoveCount))

@@ -127,13 +127,14 @@ func (b *builder) ObserveTask(task *history.Task) {
 	b.observeAnswer(task)
 	line := TaskLine{Tenant: task.Tenant, RequestID: task.RequestID, FirstOutcome: "OUTCOME_UNSPECIFIED", FinalState: "TASK_STATE_UNSPECIFIED"}
 	if len(task.Revisions) > 0 {
-		last := task.GetRevisionAt(max(b.run.End.Time, task.Revisions[0].Time))
-		line.FirstOutcome, line.FinalState = task.Revisions[0].Decision.Outcome, last.State
+		end := max(b.run.End.Time, task.Revisions[0].Time)
+		last := task.GetRevisionAt(end)
+		line.FirstOutcome, line.FinalState = task.Revisions[0].Decision.Outcome, last.GetStateAt(end)
 		line.DecisionCount, line.MoveCount = last.Decision.Version, last.MoveCount
 		if last.IsFinished() {
 			line.FinishedAt = new(last.FinishedAt.Seconds())
 		}
-		b.guards.observeTask(task, last, b.run.End.Time)
+		b.guards.observeTask(task, last, end)
 		b.observeEvacuatedTask(task)
 	}
 	if b.tasksErr == nil {

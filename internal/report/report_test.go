@@ -107,6 +107,13 @@ func TestGoodputAndEvacuation(t *testing.T) {
 		`{"tenant":"","request_id":"after-end","first_outcome":"OUTCOME_ACCEPTED","final_state":"TASK_STATE_PENDING","finished_at":null,"decision_count":1,"move_count":0}`)
 }
 
+func TestFinalStateFollowsProfile(t *testing.T) {
+	suspended := newRevision("a", second, history.StateSuspended, "p0-c0", 0)
+	suspended.Commit.Tasks[0].Reservation = []history.Segment{{Start: 14 * second, End: 70 * second, Load: history.Load{Power: 1}}}
+	result, _ := writeReport(t, []history.Record{newSubmit("a", second, millisecond, history.CodeOK), suspended})
+	expectEqual(t, "running tasks", result.FinalStates[history.StateRunning], 1)
+}
+
 func TestLimitStepsMeasureCommitMeterAndFill(t *testing.T) {
 	full, low := history.Load{Power: 2000, Heat: 2000}, history.Load{Power: 1200, Heat: 2000}
 	newVersion := func(received time.Duration, limit history.Load) history.Record {
