@@ -9,6 +9,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -52,7 +53,9 @@ type Config struct {
 	StreamInterceptor grpc.StreamServerInterceptor
 	// ServeRaw serves and closes a RawProtocol connection.
 	ServeRaw func(*tls.Conn)
-	Logger   *slog.Logger
+	// NodeKeepalive, if set, replaces the keepalive of the connections that present a certificate.
+	NodeKeepalive keepalive.ServerParameters
+	Logger        *slog.Logger
 }
 
 // Gateway is a grpc.ServiceRegistrar. Register services and pages before Serve.
@@ -70,8 +73,9 @@ type Gateway struct {
 // New returns a gateway without services.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
-	g.clientServer = g.newGRPCServer(MaxRequestBytes)
-	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes)
+	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
+	g.clientServer = g.newGRPCServer(MaxRequestBytes, defaultKeepalive)
+	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, cmp.Or(config.NodeKeepalive, defaultKeepalive))
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -89,7 +93,7 @@ func New(config Config) *Gateway {
 	return g
 }
 
-func (g *Gateway) newGRPCServer(maxMessageBytes int) *grpc.Server {
+func (g *Gateway) newGRPCServer(maxMessageBytes int, keepaliveParameters keepalive.ServerParameters) *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
 		grpc.UnaryInterceptor(g.config.UnaryInterceptor),
@@ -102,7 +106,7 @@ func (g *Gateway) newGRPCServer(maxMessageBytes int) *grpc.Server {
 		// A reused goroutine has already grown its stack.
 		grpc.NumStreamWorkers(uint32(32*runtime.GOMAXPROCS(0))),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}),
+		grpc.KeepaliveParams(keepaliveParameters),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)
 }

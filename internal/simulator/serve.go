@@ -2,12 +2,12 @@ package simulator
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -15,6 +15,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/gateway"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
 
@@ -29,22 +30,24 @@ func Serve(ctx context.Context, config Config, node *pki.Credentials, cluster *c
 	if err != nil {
 		return err
 	}
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(node.NewPublicServerConfig(func([]string) string { return "h2" }))),
+	server := gateway.New(gateway.Config{
+		Credentials: node, Logger: simulator.config.Logger,
+		// Each method authorizes its caller.
+		UnaryInterceptor: func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			return handler(ctx, request)
+		},
+		StreamInterceptor: func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			return handler(service, stream)
+		},
+		ServeRaw: func(connection *tls.Conn) { connection.Close() },
 		// The jobs of a frozen agent draw nothing, so its stream ends within the 5 s that a limit change allows.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Second, Timeout: 3 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+		NodeKeepalive: keepalive.ServerParameters{Time: time.Second, Timeout: 3 * time.Second},
+	})
 	simulator.RegisterServices(server)
-	ctx, cancel := context.WithCancel(ctx)
-	serveError := make(chan error, 1)
-	go func() {
-		defer cancel()
-		serveError <- server.Serve(apiListener)
-	}()
+	go server.Serve(apiListener)
 	simulator.Run(ctx, backplaneListener)
-	server.Stop()
-	return <-serveError
+	defer server.Close()
+	return apiListener.Close()
 }
 
 // authorizeAgent returns an error unless the caller's certificate is that of an agent of cell.
