@@ -27,6 +27,10 @@ type Page struct {
 	Token []byte
 }
 
+func isPageFull(page Page, recordCount, rowCount, byteCount int) bool {
+	return recordCount == page.Size || rowCount == pageRowLimit || byteCount >= pageByteLimit
+}
+
 // MatchTask reports whether filter selects task.
 func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	for name, expected := range filter.Labels {
@@ -42,8 +46,8 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 		(len(filter.RequestIds) == 0 || slices.Contains(filter.RequestIds, task.RequestId))
 }
 
-// ListTasks returns tasks in order of tenant and request ID. If filter names no
-// tenant and only unfinished statuses, it reads no history and the order is that of submission.
+// ListTasks returns one tenant's tasks in order of request ID, or every tenant's in order of
+// submission. The latter reads no history if filter names only unfinished statuses.
 func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
 	selectTask := func(task *ledgerpb.Task, err error) (*ledgerpb.Task, error) {
 		if task == nil || !MatchTask(filter, task) {
@@ -56,10 +60,10 @@ func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Ta
 	})
 	switch {
 	case filter.Tenant == "" && isLiveOnly:
-		return listRows(s, makeNumberKey(tableLiveTasks), page, func(key, value []byte) (*ledgerpb.Task, error) {
-			return selectTask(decodeRow[ledgerpb.Task](s)(key, value))
-		})
-	case filter.Tenant != "" && len(filter.RequestIds) > 0:
+		return s.scanTasks([]byte{tableLiveTasks}, filter, page)
+	case filter.Tenant == "":
+		return s.scanTasks([]byte{tableLiveTasks, tableFinishedTasks}, filter, page)
+	case len(filter.RequestIds) > 0:
 		return s.listNamedTasks(filter, page)
 	}
 	return listRows(s, makeTenantPrefix(tableRequests, filter.Tenant), page, func(key, _ []byte) (*ledgerpb.Task, error) {
@@ -140,7 +144,7 @@ func listRows[R any, M message[R]](s *Store, prefix []byte, page Page, read func
 	}
 	rowCount, byteCount := 0, 0
 	err = s.scanRows(prefix, page.Token, func(key, value []byte) (bool, error) {
-		if len(records) == page.Size || rowCount == pageRowLimit || byteCount >= pageByteLimit {
+		if isPageFull(page, len(records), rowCount, byteCount) {
 			nextToken = bytes.Clone(key)
 			return false, nil
 		}

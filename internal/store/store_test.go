@@ -268,7 +268,7 @@ func TestListTasksPagesThroughEachMatchOnce(t *testing.T) {
 		"02468":                {Statuses: []ledgerpb.Status{pending}},
 		"13579":                {Tenant: "a", Statuses: []ledgerpb.Status{succeeded}},
 		"1278":                 {Tenant: "a", RequestIds: []string{"8", "7", "absent", "2", "1", "1"}},
-		"01234567890123456789": {},
+		"00112233445566778899": {},
 		"":                     {Labels: map[string]string{"absent": ""}},
 	} {
 		var actual string

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+func TestPrefilterKeepsEverySelectedRow(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawName := func() string { return []string{"", "p0-c1", "p0-c10"}[random.IntN(3)] }
+	var selectedCount, rejectedCount int
+	for range 20000 {
+		task := &ledgerpb.Task{
+			Id: random.Uint64(), RequestId: drawName(), Cell: drawName(), Status: ledgerpb.Status(random.IntN(4)),
+			Spec: &ledgerpb.Spec{Labels: map[string]string{"name": drawName()}}, Decision: &ledgerpb.Decision{Outcome: umbrav1.Outcome(random.IntN(4))},
+		}
+		filter := &storepb.TaskFilter{Cell: drawName()}
+		for range random.IntN(3) {
+			filter.Statuses = append(filter.Statuses, ledgerpb.Status(random.IntN(4)))
+		}
+		for range random.IntN(3) {
+			filter.Outcomes = append(filter.Outcomes, umbrav1.Outcome(random.IntN(4)))
+		}
+		for range random.IntN(2) {
+			filter.RequestIds, filter.Labels = []string{drawName(), drawName()}, map[string]string{"name": drawName()}
+		}
+		row, marshalErr := proto.Marshal(task)
+		prefilter, err := newRowPrefilter(filter)
+		if marshalErr != nil || err != nil {
+			t.Fatal(marshalErr, err)
+		}
+		switch isSelected, mayMatch := MatchTask(filter, task), prefilter.mayMatch(row); {
+		case isSelected && !mayMatch:
+			t.Fatalf("the prefilter of %v rejects %v, which the filter selects", filter, task)
+		case isSelected:
+			selectedCount++
+		case !mayMatch:
+			rejectedCount++
+		}
+	}
+	if selectedCount == 0 || rejectedCount == 0 {
+		t.Errorf("%d rows were selected and %d rejected, expected some of each", selectedCount, rejectedCount)
+	}
+}
+
+func TestListingHasEachTaskOnceWhileTasksFinish(t *testing.T) {
+	f := openFixture(t, Config{})
+	for index := range 6 {
+		f.putTask("a", fmt.Sprint(index), pending)
+	}
+	var actual string
+	page := Page{Size: 2}
+	for _, finishingIDs := range [][]string{nil, {"0", "2", "5"}, {"3", "4"}} {
+		for _, requestID := range finishingIDs {
+			f.putTask("a", requestID, succeeded)
+		}
+		f.waitUntilWritten()
+		tasks, token, err := f.ListTasks(&storepb.TaskFilter{}, page)
+		if page.Token = token; err != nil {
+			t.Fatal(err)
+		}
+		for _, task := range tasks {
+			actual += task.RequestId
+		}
+	}
+	if actual != "012345" || page.Token != nil {
+		t.Errorf("listed %q with the next token %x, expected 012345 and no token", actual, page.Token)
+	}
+}
