@@ -26,7 +26,7 @@ gRPC was not tried. Its flow control would have been a second window under this 
 
 A byte is hashed three times on one hop (the sender's read, the receipt, the read back from disk),
 encrypted, decrypted, written and synced. The disk bounds it: 1 GiB and one `fsync` ran at 1,699 and
-1,908 MB/s, and at 604 on first touching the virtual machine's memory. All cells of the benchmark share
+1,908 MB/s, and at 604 in the first run. All cells of the benchmark share
 that disk, so two hops have half of it.
 
 ## Each change alone
@@ -70,3 +70,21 @@ The target now withholds its receipt for a pre-copy until it has restored it, an
 What remains is hashing the files that the job has written. Capture, transfer and restore of one job do
 not overlap, so a single cold move takes several times its wire time; an evacuation overlaps those of
 different jobs.
+
+## 20 GB
+
+`BenchmarkMove` with one file of 20 GB that the job keeps writing, two cells, and a 10 Gb/s backplane. No
+disk at hand had the 80 GB that this needs, so it ran in tmpfs, once, on a shared machine with a load
+between 100 and 300. The job checked its state after the second move.
+
+| Move | Time | Pause | Peak RSS of an agent |
+| --- | --- | --- | --- |
+| First: nothing captured before | 100.1 s | 2.22 s | 107 MiB |
+| Second: captured, but no copy on the target | 43.5 s | 2.14 s | 107 MiB |
+
+The wire time is 16 s. By the directory sizes, sampled every 5 s, the first move spent about 11 s
+capturing, 32 s transferring and 54 s restoring; the second about 20 s and 21 s on the last two. With 2 GB the
+agent's peak was 79 MiB, so ten times the state took 28 MiB more.
+
+Two earlier attempts gave nothing. One ran out of time; it created its state with a single reader of
+`/dev/urandom`, which gives 230 MB/s. The other filled the disk; the move retried until there was room, and then committed.

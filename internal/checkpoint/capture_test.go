@@ -262,15 +262,17 @@ func TestReadFileStartsAtOffset(t *testing.T) {
 	requireNoError(t, os.Symlink("state", filepath.Join(source.directory, "link")))
 	expected, err := os.ReadFile(path)
 	requireNoError(t, err)
-	version := captureState(t, store, source, 1).Version
+	tree, err := store.openTree(testObject, captureState(t, store, source, 1).Version, StateTree)
+	requireNoError(t, err)
+	defer tree.close()
 	for _, offset := range []int{0, 1, minChunkSize, 4*minChunkSize + 5, len(expected)} {
 		var actual bytes.Buffer
-		requireNoError(t, store.ReadFile(t.Context(), testObject, version, StateTree, "state", int64(offset), &actual))
+		requireNoError(t, tree.readFile(t.Context(), "state", int64(offset), &actual))
 		if !bytes.Equal(actual.Bytes(), expected[offset:]) {
 			t.Errorf("content from offset %d differs", offset)
 		}
 	}
-	requireErrorIs(t, store.ReadFile(t.Context(), testObject, version, StateTree, "link", 0, &bytes.Buffer{}), ErrNotFound)
+	requireErrorIs(t, tree.readFile(t.Context(), "link", 0, &bytes.Buffer{}), ErrNotFound)
 }
 
 func TestDecodeManifestRefusesUnsafeEntries(t *testing.T) {

@@ -15,27 +15,6 @@ type FileInfo struct {
 	Size int64
 }
 
-// ListFiles returns the regular files of a tree. An absent tree has none.
-func (s *Store) ListFiles(id ObjectID, version Version, kind TreeKind) ([]FileInfo, error) {
-	tree, err := s.openTree(id, version, kind)
-	if err != nil {
-		return nil, err
-	}
-	defer tree.close()
-	return tree.listFiles()
-}
-
-// ReadFile writes the verified content of a regular file, from offset to its
-// end, to destination. It follows no symlink.
-func (s *Store) ReadFile(ctx context.Context, id ObjectID, version Version, kind TreeKind, path string, offset int64, destination io.Writer) error {
-	tree, err := s.openTree(id, version, kind)
-	if err != nil {
-		return err
-	}
-	defer tree.close()
-	return tree.readFile(ctx, path, offset, destination)
-}
-
 // storedTree is an open tree. It stays readable if its version is released.
 type storedTree struct {
 	object   *object
@@ -76,6 +55,8 @@ func (t *storedTree) listFiles() ([]FileInfo, error) {
 	return files, nil
 }
 
+// readFile writes the verified content of a regular file, from offset to its end,
+// to destination. It follows no symlink.
 func (t *storedTree) readFile(ctx context.Context, path string, offset int64, destination io.Writer) (err error) {
 	file := t.findFile(path)
 	if file == nil {

@@ -187,8 +187,8 @@ func TestJobGetsItsEnvironmentInputsAndLogs(t *testing.T) {
 	j := startScript(t, `test "$PWD" = "$UMBRA_STATE_DIR"; echo $GREETING $UMBRA_EPOCH $(cat $UMBRA_INPUT_DIR/input) $(id -un)
 		echo problem > /dev/stderr; echo saved > file; exit 7`)
 	exit := <-j.exits
-	actual := []string{fmt.Sprint(exit), j.readLog(joblog.Stdout), j.readLog(joblog.Stderr), j.readState("file")}
-	if expected := []string{"{7 }", "hello 3 data job\n", "problem\n", "saved\n"}; !slices.Equal(actual, expected) {
+	actual := []string{fmt.Sprint(exit.Code) + exit.Failure, j.readLog(joblog.Stdout), j.readLog(joblog.Stderr), j.readState("file")}
+	if expected := []string{"7", "hello 3 data job\n", "problem\n", "saved\n"}; !slices.Equal(actual, expected) {
 		t.Errorf("exit, stdout, stderr, file = %q, expected %q", actual, expected)
 	}
 }
