@@ -71,3 +71,14 @@ Each figure is one run; the cluster runs are of `7b8c11f` on an idle 32-core AMD
 agreed with a cluster within 0.004 each time that the two were compared. The last row does not halve the greedy
 baseline's loss: what goes unplaced there is almost all tasks of 900 W and more, which the baseline fits by moving
 every other job for free.
+
+## The rejection margin
+
+The margin was first 2 s, twice the failover target. On a 32-core host with a load average of about 400, two
+fault runs each left one deferral standing past its deadline, by 56 and 124 ms; their longest gaps in answers were
+7.6 and 2.7 s. It is now 3 s, which changed the mean goodput of four workloads from 0.9564 to 0.9560. The figures
+above are from before that change.
+
+No margin covers every stall. A 640-process wave on that shared host went through three elections without
+any injected fault, took up to 15 s to commit a publication, and left 29 deferrals overdue, some by 4.7 s.
+The same file on an idle host had no violation.

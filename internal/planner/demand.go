@@ -18,8 +18,8 @@ const (
 	// finishMargin is the least time between the end of a first profile and the deadline.
 	finishMargin = 200
 	// RejectionMargin is the least time between the end of a deferral and the
-	// deadline. It exceeds a failover, so a new leader still decides in time.
-	RejectionMargin = 2_000
+	// deadline. It exceeds two failovers, so a new leader still decides in time.
+	RejectionMargin = 3_000
 	// startLead is how long before its reservation a deferred start is committed.
 	startLead = 100
 	// minRun is the shortest run that is planned before a suspension.
