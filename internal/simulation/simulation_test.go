@@ -17,7 +17,7 @@ import (
 var (
 	seedCount = flag.Uint64("seeds", 0, "number of seeds to run; 0 selects the quick set")
 	firstSeed = flag.Uint64("first-seed", 1, "first seed to run")
-	isTracing = flag.Bool("trace", false, "print the log of each run")
+	isTracing = flag.Bool("print-log", false, "print the log of each run")
 )
 
 func TestMain(m *testing.M) {
@@ -70,7 +70,7 @@ func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
 		t.Logf("%10d %s", totals[name], name)
 	}
 	if t.Failed() {
-		t.Logf("replay with: go test ./internal/simulation -run '^%s$' -seeds 1 -trace -first-seed SEED", t.Name())
+		t.Logf("replay with: go test ./internal/simulation -run '^%s$' -v -seeds 1 -print-log -first-seed SEED", t.Name())
 	}
 	return totals
 }
