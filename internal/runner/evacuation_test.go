@@ -16,15 +16,18 @@ const (
 	sourceCell, coolCell = "p0-c0", "p1-c0"
 	evacuatedJobCount    = 8
 	evacuatedStateBytes  = 1_000_000
+	// A job of longSeconds outlasts every run, so it can leave its cell only by a move.
+	longSeconds = 1_000
 )
 
 // checkpointRun is a scenario on 3 platforms of 2 cells, whose backplanes carry
-// 5 MB/s. It passes without a finding, and with every task succeeded.
+// 5 MB/s. It passes without a finding, and with every task succeeded or, if it is long, running.
 type checkpointRun struct {
-	name       string
-	endSeconds float64
-	events     []scenario.Event
-	check      func(t *testing.T, result *report.Report, tasks []report.TaskLine)
+	name        string
+	endSeconds  float64
+	hasLongJobs bool
+	events      []scenario.Event
+	check       func(t *testing.T, result *report.Report, tasks []report.TaskLine)
 }
 
 func (r checkpointRun) execute(t *testing.T) {
@@ -36,8 +39,12 @@ func (r checkpointRun) execute(t *testing.T) {
 	}
 	tasks := readTaskLines(t, directory)
 	for _, task := range tasks {
-		if task.FinalState != history.StateSucceeded {
-			t.Errorf("task %s is %s, expected %s", task.RequestID, task.FinalState, history.StateSucceeded)
+		expected := history.StateSucceeded
+		if r.hasLongJobs && task.Tenant == canaryTenant {
+			expected = history.StateRunning
+		}
+		if task.FinalState != expected {
+			t.Errorf("task %s is %s, expected %s", task.RequestID, task.FinalState, expected)
 		}
 	}
 	r.check(t, result, tasks)
@@ -48,7 +55,7 @@ func newSourceJobs(durationSeconds float64, edits ...func(*scenario.Submit)) (ev
 	for index := range evacuatedJobCount {
 		job := newCanary(0.5, sourceCell, durationSeconds)
 		job.RequestID, job.Priority = fmt.Sprint("job-", index), scenario.PriorityStandard
-		job.PowerWatts, job.StateBytes, job.CheckpointIntervalSeconds = 100, evacuatedStateBytes, 1000
+		job.PowerWatts, job.StateBytes, job.CheckpointIntervalSeconds = 100, evacuatedStateBytes, 100*longSeconds
 		for _, edit := range edits {
 			edit(job)
 		}
@@ -86,21 +93,22 @@ func TestCheckpointPlane(t *testing.T) {
 	t.Parallel()
 	hotCells := []string{"p0-c1", "p1-c1", "p2-c0", "p2-c1"}
 	runs := []checkpointRun{{
-		name: "fleet_is_full", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(12), newDegradation(nil)),
+		name: "fleet_is_full", endSeconds: 32, hasLongJobs: true, check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(longSeconds), newDegradation(nil)),
 	}, {
-		name: "only_cool_receiver_fails", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(16), newDegradation(nil), []scenario.Event{
+		name: "only_cool_receiver_fails", endSeconds: 32, hasLongJobs: true, check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(longSeconds), newDegradation(nil), []scenario.Event{
 			&scenario.Fault{Header: atSecond(1), Action: kill, Target: coolCell, AtStep: scenario.StepReserved},
 		}),
 	}, {
-		name: "jobs_rewrite_all_state", endSeconds: 24,
-		events: slices.Concat(newDegradation(nil), newSourceJobs(12, func(job *scenario.Submit) {
+		name: "jobs_rewrite_all_state", endSeconds: 32, hasLongJobs: true,
+		events: slices.Concat(newDegradation(nil), newSourceJobs(longSeconds, func(job *scenario.Submit) {
 			job.DirtyFraction, job.CheckpointIntervalSeconds = new(1.0), 0.1
 		})),
 		check: func(t *testing.T, result *report.Report, tasks []report.TaskLine) {
 			expectAllSavedWithoutDisplacement(t, result, tasks)
-			if actual, limit := result.Evacuations[0].BytesSent, int64(1.5*evacuatedJobCount*evacuatedStateBytes); actual > limit {
+			// Three pre-copies and the handoff bound the bytes, however slow the machine is.
+			if actual, limit := result.Evacuations[0].BytesSent, int64(4.2*evacuatedJobCount*evacuatedStateBytes); actual > limit {
 				t.Errorf("bytes sent = %d, expected at most %d", actual, limit)
 			}
 		},
