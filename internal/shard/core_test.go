@@ -159,6 +159,30 @@ func TestFloodDelaysNeitherACutNorAnotherTenant(t *testing.T) {
 	}
 }
 
+func TestSmallBatchWaitsOnlyBehindEntriesInFlight(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"a commit":  (*fixture).commitProposal,
+		"a timeout": func(f *fixture) { f.log.now += maxHoldTime; f.step() },
+	} {
+		f, _ := newLeader(t, 1)
+		entryCount := 0
+		f.log.onPropose = func([]byte) { entryCount++ }
+		var last *reply
+		for index := range maxSmallEntries + 3 {
+			last = f.submit(makeSubmit("a", fmt.Sprint(index)))
+		}
+		if entryCount != maxSmallEntries {
+			t.Fatalf("%d entries were proposed, expected %d", entryCount, maxSmallEntries)
+		}
+		if release(f); entryCount != maxSmallEntries+1 || last.isDone {
+			t.Errorf("after %s at %d ms: %d entries, answered = %t, expected one more entry and no answer", name, f.log.now-startTime, entryCount, last.isDone)
+		}
+		if f.settle(); !last.isDone {
+			t.Errorf("after %s: the held command has no answer", name)
+		}
+	}
+}
+
 func TestCommandThatWaitedTooLongIsRefused(t *testing.T) {
 	f, _ := newLeader(t, 1)
 	late := f.enqueue(nil, makeSubmit("a", "x"))
