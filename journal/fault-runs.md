@@ -28,10 +28,11 @@ Three findings were the checker's or the runner's own.
 - **Two clocks.** On separate machines, 15 of 143,040 jobs seemed about 20 ms too short, because the start was in ledger
   time and the end in the recorder's.
 - **A stalled recorder.** The simulator's 3 s keepalive, meant for frozen agents, also dropped the runner's connection during a
-  stall of the host. The check failed, rightly, as incomplete.
+  stall of the host. The check failed, rightly, as incomplete. It now applies to nodes only.
 
 One failed task was no fault. Two of its three copies were corrupted and the third was rolled back within 1.3 s. The checker now
-accepts a lost checkpoint only if every holder had such a fault.
+accepts a lost checkpoint only if every holder had such a fault. When the same happened to a canary job, the run itself was wrong: it now
+corrupts the platform 5 s after the rollback, with a canary of its own.
 
 ## Failover with 640 agents
 
@@ -52,6 +53,9 @@ election took 8 ms. The first follower now tells the others.
 With load averages of 200 to 500 on 32 cores, whole processes stood still for 2 to 5 s. No run broke P1, P3 or P5 then, but some broke P4 (by 18 ms to
 13 s) or published a limit late. Those promises are deadlines, and need servers that get CPU time. No limit, timing or seed of a test was changed
 for this. The runs were repeated after the fixes above, with the clusters' data on tmpfs and fewer of them at once.
+
+The tests could starve themselves, too. Four fault runs at once saturated two cores, with a median latency of 0.6 to 0.9 s. The
+default is now one run for every two cores, and half of the short runs moved to the long set to keep the suite's length.
 
 ## Separate machines
 

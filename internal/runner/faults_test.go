@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -24,7 +25,7 @@ import (
 var (
 	longFlag        = flag.Bool("faults.long", false, "run the fault runs that take minutes")
 	seedFlag        = flag.Uint64("faults.seed", 1, "seed of the workloads and of the random faults")
-	concurrencyFlag = flag.Int("faults.concurrency", 4, "number of clusters that run at once")
+	concurrencyFlag = flag.Int("faults.concurrency", min(4, max(1, runtime.GOMAXPROCS(0)/2)), "number of loaded clusters that run at once")
 	outputFlag      = flag.String("faults.output", "", "keep the results in this directory")
 )
 
@@ -46,9 +47,13 @@ type faultRun struct {
 	events                  []scenario.Event
 	// keepsInstances requires that no job is fenced and restarted.
 	keepsInstances bool
+	// isQuick selects the run without -faults.long.
+	isQuick bool
 }
 
 func (r faultRun) execute(t *testing.T) {
+	getFaultRunSlots() <- struct{}{}
+	defer func() { <-getFaultRunSlots() }()
 	shape := devcluster.NewShape(3*cmp.Or(r.shardCount, 1), 3)
 	shape.ServerCount, shape.ShardCount = cmp.Or(r.serverCount, 3), cmp.Or(r.shardCount, 1)
 	shape.Fleet.ApprovalThresholdWatts, shape.Fleet.BackplaneBitsPerSecond = 900, 200e6
@@ -72,9 +77,13 @@ func (r faultRun) execute(t *testing.T) {
 	}
 }
 
-// getClusterSlots limits the runs of all the package's tests together. The promises
-// include deadlines, which servers that are starved of CPU time cannot keep.
-var getClusterSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag) })
+// A fault run uses most of a core, and the promises include deadlines, which
+// servers that are starved of CPU time cannot keep. These semaphores therefore
+// limit the fault runs of all the package's tests, and all their runs of any kind.
+var (
+	getFaultRunSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag) })
+	getClusterSlots  = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag+2) })
+)
 
 // runScenario plays events on the fleet of options.Shape, and logs the notes and the summary.
 func runScenario(t *testing.T, options Options, events []scenario.Event) (*report.Report, string) {
@@ -114,7 +123,6 @@ func readTaskLines(t *testing.T, directory string) (tasks []report.TaskLine) {
 	return tasks
 }
 
-// executeRuns runs more clusters at once than t.Parallel would on a small machine, since they mostly wait.
 func executeRuns(t *testing.T, runs []faultRun) {
 	var group sync.WaitGroup
 	for _, run := range runs {
@@ -142,18 +150,18 @@ func listFaultRuns() []faultRun {
 		oscillation = append(oscillation, newPowerStep(2+float64(step)/4, []float64{0.4, 1}[step%2], "p0"))
 	}
 	return []faultRun{
-		{name: "leader_killed_paused_and_isolated", loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
+		{name: "leader_killed_paused_and_isolated", isQuick: true, loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
 			newPowerStep(2, 0.65, "p0", "p1"), newFault(2, kill, leader, 1), newFault(6, pause, leader, 2), newFault(9, isolate, leader, 3),
 			newPowerStep(10, 1, "p0", "p1"), newOneWayPartition(13, leader, scenario.DirectionInbound, 2), newOneWayPartition(16, leader, scenario.DirectionOutbound, 2),
 		}},
-		{name: "replica_disks_wiped_corrupted_and_rolled_back", loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
+		{name: "replica_disks_wiped_corrupted_and_rolled_back", isQuick: true, loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
 			newFault(2, wipe, leader, 0), newFault(7, corrupt, follower, 0), newFault(11, rollback, leader, 3),
 		}},
 		{name: "server_disks_and_clocks_fail", loadSeconds: 20, keepsInstances: true, events: []scenario.Event{
 			newSlowDisk(2, leader, 60, 3), newClockOffset(6, leader, 3600, 3), newClockOffset(10, leader, -3600, 3),
 			newSlowDisk(14, follower, 0.2, 2), newFault(17, fullDisk, leader, 2),
 		}},
-		{name: "cells_killed_paused_isolated_and_wiped", loadSeconds: 20, events: []scenario.Event{
+		{name: "cells_killed_paused_isolated_and_wiped", isQuick: true, loadSeconds: 20, events: []scenario.Event{
 			newCanary(0, "p0-c0", 8), newCanary(0, "p1-c0", 8), newCanary(0, "p2-c0", 8), newCanary(0, "p0-c1", 12),
 			newFault(3, kill, "p0-c0", 1), newFault(4, isolate, "p1-c0", 12), newPowerStep(5, 0.5, "p1"), newFault(4, pause, "p2-c0", 12),
 			newFault(10, wipe, "p0-c1", 0), newPowerStep(16, 1, "p1"),
@@ -161,9 +169,10 @@ func listFaultRuns() []faultRun {
 		{name: "cell_disks_and_clocks_fail", loadSeconds: 18, events: []scenario.Event{
 			newCanary(0, "p0-c0", 10), newCanary(0, "p1-c0", 10), newCanary(0, "p2-c0", 10), newCanary(0, "p1-c1", 10),
 			newFault(2, rollback, "p1-c1", 4), newFault(3, fullDisk, "p1-c0", 5), newSlowDisk(3, "p2-c0", 2, 5), newClockOffset(3, "p2-c1", 3600, 6),
-			newFault(5, corrupt, "p0", 0), newFault(5.1, kill, "p0-c0", 0),
+			// The corruption follows the repair of the rollback. Together they could destroy all three copies.
+			newCanary(6, "p0-c0", 10), newFault(11, corrupt, "p0", 0), newFault(11.1, kill, "p0-c0", 0),
 		}},
-		{name: "whole_cluster_loses_power", loadSeconds: 14, events: []scenario.Event{
+		{name: "whole_cluster_loses_power", isQuick: true, loadSeconds: 14, events: []scenario.Event{
 			newCanary(0, "p0-c0", 8), newFault(4, kill, servers, 3), newFault(4, kill, "p0", 2), newFault(4, kill, "p1", 3), newFault(4, kill, "p2", 4),
 			newPowerStep(5, 0.65, "p1"),
 		}},
@@ -180,7 +189,7 @@ func listFaultRuns() []faultRun {
 
 func TestFaultRuns(t *testing.T) {
 	t.Parallel()
-	executeRuns(t, listFaultRuns())
+	executeRuns(t, slices.DeleteFunc(listFaultRuns(), func(run faultRun) bool { return !run.isQuick && !*longFlag }))
 }
 
 func TestLongFaultRunsOnThreeShards(t *testing.T) {
