@@ -18,8 +18,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
 
-func init() { registerCommand(newAgentCommand) }
-
 type agentFlags struct {
 	config                              agent.Config
 	credentialsDirectory, faultSocket   string

@@ -13,8 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerCommand(newArtifactCommand) }
-
 func newArtifactCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "artifact",
@@ -23,7 +21,6 @@ func newArtifactCommand() *cobra.Command {
 	}
 	addClientFlags(command)
 	addTenantFlag(command)
-	command.AddCommand(newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand())
 	return command
 }
 

@@ -19,12 +19,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
 
-func init() { registerCommand(newBackupCommand) }
-
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{Use: "backup", Short: "Back up, verify and restore the ledger", Example: "  umbra backup create ledger.backup"}
 	addClientFlags(command)
-	command.AddCommand(newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupReportCommand(), newBackupFinishCommand())
 	return command
 }
 

@@ -12,8 +12,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/load"
 )
 
-func init() { registerCommand(newBenchCommand) }
-
 func newBenchCommand() *cobra.Command {
 	options := bench.Options{
 		Phase: load.Phase{Workload: load.NewWorkload(), Warmup: 5 * time.Second, Duration: time.Minute},

@@ -13,12 +13,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerCommand(newCellCommand) }
-
 func newCellCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cell", Short: "Inspect, drain and restore cells", Example: "  umbra cell list\n  umbra cell drain p0-c3 --wait"}
 	addClientFlags(command)
-	command.AddCommand(newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand())
 	return command
 }
 

@@ -13,15 +13,12 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
-func init() { registerCommand(newClusterCommand) }
-
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "cluster", Short: "Install and administer servers, shards, platforms and certificates",
 		Example: "  umbra cluster status\n  umbra cluster check-restart server-0 && systemctl restart umbra-server",
 	}
 	addClientFlags(command)
-	command.AddCommand(newClusterStatusCommand(), newCheckRestartCommand(), newTransferLeadershipCommand())
 	return command
 }
 

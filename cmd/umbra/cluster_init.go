@@ -21,14 +21,6 @@ import (
 // maxTokenFileBytes is above the join token of an agent with the most cells.
 const maxTokenFileBytes = 1 << 20
 
-func init() {
-	for _, constructor := range []func() *cobra.Command{
-		newClusterInitCommand, newJoinTokenCommand, newJoinCommand, newRotateAuthorityCommand, newRevokeNodeCommand, newRescueTokenCommand,
-	} {
-		registerSubcommand("cluster", constructor)
-	}
-}
-
 func newClusterInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "init NAME=HOST:PORT...", Short: "Create a cluster's certificate authority, servers and operator token", Args: cobra.MinimumNArgs(1),

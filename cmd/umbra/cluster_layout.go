@@ -11,15 +11,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
 
-func init() {
-	for _, constructor := range []func() *cobra.Command{
-		newSetReplicasCommand, newRemoveServerCommand, newAddShardCommand, newRecoverCommand,
-		newAddPlatformCommand, newDrainPlatformCommand, newRetirePlatformCommand,
-	} {
-		registerSubcommand("cluster", constructor)
-	}
-}
-
 func newSetReplicasCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "set-replicas SERVER...", Short: "Move a shard to these servers while it serves, and wait until that is done", Args: cobra.MinimumNArgs(1),

@@ -13,15 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() {
-	registerSubcommand("cluster", newPolicyCommand)
-	registerSubcommand("cluster", newAuditCommand)
-	registerSubcommand("cluster", func() *cobra.Command {
-		return newAdmissionCommand("pause", "Start no new task; submissions wait, and started jobs continue", true)
-	})
-	registerSubcommand("cluster", func() *cobra.Command { return newAdmissionCommand("resume", "Start waiting tasks again", false) })
-}
-
 func newAdmissionCommand(name, summary string, isPaused bool) *cobra.Command {
 	return &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs, Example: "  umbra cluster " + name,

@@ -56,3 +56,17 @@ func completeNames[Item any](
 	}
 	return names, cobra.ShellCompDirectiveNoFileComp
 }
+
+// addCompletionCommand adds cobra's completion command, with examples. It writes to the output that root has now.
+func addCompletionCommand(root *cobra.Command) {
+	root.InitDefaultCompletionCmd()
+	for _, command := range root.Commands() {
+		if command.Name() != "completion" {
+			continue
+		}
+		command.Example = "  source <(umbra completion bash)"
+		for _, shell := range command.Commands() {
+			shell.Example = "  " + shell.CommandPath() + " > umbra-completion." + shell.Name()
+		}
+	}
+}

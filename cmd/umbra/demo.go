@@ -10,8 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/demo"
 )
 
-func init() { registerCommand(newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	var outputDirectory string
 	command := &cobra.Command{

@@ -11,8 +11,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
-func init() { registerCommand(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	options := devcluster.Options{Shape: devcluster.NewShape(2, 4)}
 	command := &cobra.Command{

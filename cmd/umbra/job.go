@@ -11,16 +11,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/jobapi"
 )
 
-func init() { registerCommand(newJobCommand) }
-
 func newJobCommand() *cobra.Command {
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:     "job",
 		Short:   "Take checkpoints and commit outputs from inside a running job",
 		Example: "  umbra job commit-output tile-7.png",
 	}
-	command.AddCommand(newJobCheckpointCommand(), newJobCommitOutputCommand())
-	return command
 }
 
 func newJobCheckpointCommand() *cobra.Command {

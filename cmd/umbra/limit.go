@@ -12,8 +12,6 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 )
 
-func init() { registerCommand(newLimitCommand) }
-
 func newLimitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "limit",
@@ -21,7 +19,6 @@ func newLimitCommand() *cobra.Command {
 		Example: "  umbra limit set --target p0 --power-factor 0.65",
 	}
 	addClientFlags(command)
-	command.AddCommand(newLimitSetCommand())
 	return command
 }
 

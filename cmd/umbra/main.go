@@ -10,46 +10,13 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-
-	"github.com/spf13/cobra"
 )
-
-// commandConstructors lists the subcommands of each command. The root's key is "".
-var commandConstructors = map[string][]func() *cobra.Command{}
-
-// registerCommand adds a top-level command.
-func registerCommand(constructor func() *cobra.Command) { registerSubcommand("", constructor) }
-
-// registerSubcommand adds a command below the top-level command parentName.
-func registerSubcommand(parentName string, constructor func() *cobra.Command) {
-	commandConstructors[parentName] = append(commandConstructors[parentName], constructor)
-}
-
-func newRootCommand() *cobra.Command {
-	root := &cobra.Command{
-		Use:           "umbra",
-		Short:         "Schedule jobs on orbiting platforms within their power and heat limits",
-		Example:       "  umbra demo",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	for _, constructor := range commandConstructors[""] {
-		command := constructor()
-		for _, subcommandConstructor := range commandConstructors[command.Name()] {
-			command.AddCommand(subcommandConstructor())
-		}
-		root.AddCommand(command)
-	}
-	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
-	return root
-}
 
 // runCommand executes the command line and returns the exit code.
 func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := newRootCommand(stdout)
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
 	root.SetErr(stderr)
 	markRunErrors(root)
 	command, err := root.ExecuteContextC(ctx)

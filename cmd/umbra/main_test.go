@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/csv"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,7 +60,7 @@ func TestEveryCommandHasASummaryAndAnExample(t *testing.T) {
 			checkCommand(subcommand)
 		}
 	}
-	checkCommand(newRootCommand())
+	checkCommand(newRootCommand(io.Discard))
 	expectCommand(t, "task submit --help", 0, "Exit codes:")
 }
 

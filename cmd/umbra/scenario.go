@@ -11,17 +11,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerCommand(newScenarioCommand) }
-
 func newScenarioCommand() *cobra.Command {
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:   "scenario",
 		Short: "Generate, import, run and check workloads with limit changes and faults",
 		Example: `  umbra scenario generate wave --output wave.jsonl.gz
   umbra scenario run wave.jsonl.gz --output results`,
 	}
-	command.AddCommand(newScenarioGenerateCommand(), newScenarioImportCommand(), newScenarioBoundCommand())
-	return command
 }
 
 func newScenarioBoundCommand() *cobra.Command {

@@ -10,8 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/evaluator"
 )
 
-func init() { registerSubcommand("scenario", newScenarioEvaluateCommand) }
-
 func newScenarioEvaluateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "evaluate FILE",

@@ -7,17 +7,11 @@ import (
 )
 
 func newScenarioGenerateCommand() *cobra.Command {
-	command := &cobra.Command{
+	return &cobra.Command{
 		Use:     "generate",
 		Short:   "Write a synthetic scenario; the same flags give the same file",
 		Example: "  umbra scenario generate wave --seed 7 --output wave.jsonl.gz",
 	}
-	command.AddCommand(
-		newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
-		newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
-		newCutCommand(), newEvacuationCommand(), newBacklogCommand(),
-	)
-	return command
 }
 
 func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.Command {

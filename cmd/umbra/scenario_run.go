@@ -13,11 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/runner"
 )
 
-func init() {
-	registerSubcommand("scenario", newScenarioRunCommand)
-	registerSubcommand("scenario", newScenarioCheckCommand)
-}
-
 func newScenarioRunCommand() *cobra.Command {
 	options := runner.Options{Shape: devcluster.NewShape(1, 1)}
 	command := &cobra.Command{

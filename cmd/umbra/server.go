@@ -10,8 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
 
-func init() { registerCommand(newServerCommand) }
-
 func newServerCommand() *cobra.Command {
 	var config server.Config
 	var faultSocket string

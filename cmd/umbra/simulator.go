@@ -14,8 +14,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/simulator"
 )
 
-func init() { registerCommand(newSimulatorCommand) }
-
 type simulatorFlags struct {
 	config                                simulator.Config
 	credentialsDirectory, fleetLine       string

@@ -13,8 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/taskfile"
 )
 
-func init() { registerCommand(newTaskCommand) }
-
 func newTaskCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "task",
@@ -24,12 +22,6 @@ func newTaskCommand() *cobra.Command {
 	}
 	addClientFlags(command)
 	addTenantFlag(command)
-	command.AddCommand(
-		newTaskSubmitCommand(), newTaskPlanCommand(), newTaskGetCommand(), newTaskExplainCommand(), newTaskHistoryCommand(),
-		newTaskListCommand(), newTaskWatchCommand(), newTaskWaitCommand(), newTaskCancelCommand(),
-		newTaskApprovalCommand("approve", "Approve tasks, which are then decided afresh", true),
-		newTaskApprovalCommand("deny", "Deny tasks that need approval", false),
-	)
 	return command
 }
 

@@ -9,8 +9,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerSubcommand("task", newTaskLogsCommand) }
-
 func newTaskLogsCommand() *cobra.Command {
 	var follow bool
 	command := &cobra.Command{

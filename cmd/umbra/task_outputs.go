@@ -11,8 +11,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerSubcommand("task", newTaskOutputsCommand) }
-
 func newTaskOutputsCommand() *cobra.Command {
 	var outputDirectory string
 	command := &cobra.Command{

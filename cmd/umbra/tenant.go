@@ -11,15 +11,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
-func init() { registerCommand(newTenantCommand) }
-
 func newTenantCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "tenant", Short: "Create tenants, set their quotas and export their usage",
 		Example: "  umbra tenant create korin-survey\n  umbra tenant list --csv > usage.csv",
 	}
 	addClientFlags(command)
-	command.AddCommand(newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand())
 	return command
 }
 

@@ -11,15 +11,12 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
-func init() { registerCommand(newTokenCommand) }
-
 func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "token", Short: "Create, list and revoke API tokens",
 		Example: "  umbra token create approver alice --lifetime 90d\n  umbra token list",
 	}
 	addClientFlags(command)
-	command.AddCommand(newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand())
 	return command
 }
 

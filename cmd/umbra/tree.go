@@ -1,0 +1,68 @@
+package main
+
+import (
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+// newRootCommand returns the tree of every command.
+func newRootCommand(stdout io.Writer) *cobra.Command {
+	root := &cobra.Command{
+		Use:           "umbra",
+		Short:         "Schedule jobs on orbiting platforms within their power and heat limits",
+		Example:       "  umbra demo",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetOut(stdout)
+	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
+	root.AddCommand(
+		// Tenants and approvers.
+		addSubcommands(newTaskCommand(),
+			newTaskSubmitCommand(), newTaskPlanCommand(), newTaskGetCommand(), newTaskExplainCommand(), newTaskHistoryCommand(),
+			newTaskListCommand(), newTaskWatchCommand(), newTaskWaitCommand(), newTaskCancelCommand(), newTaskLogsCommand(), newTaskOutputsCommand(),
+			newTaskApprovalCommand("approve", "Approve tasks, which are then decided afresh", true),
+			newTaskApprovalCommand("deny", "Deny tasks that need approval", false)),
+		addSubcommands(newArtifactCommand(),
+			newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()),
+		addSubcommands(newJobCommand(), newJobCheckpointCommand(), newJobCommitOutputCommand()),
+
+		// Operators.
+		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand()),
+		addSubcommands(newLimitCommand(), newLimitSetCommand()),
+		addSubcommands(newTenantCommand(), newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand()),
+		addSubcommands(newTokenCommand(), newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand()),
+		addSubcommands(newBackupCommand(),
+			newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupReportCommand(), newBackupFinishCommand()),
+		addSubcommands(newClusterCommand(),
+			newClusterStatusCommand(), newCheckRestartCommand(), newTransferLeadershipCommand(),
+			newClusterInitCommand(), newJoinTokenCommand(), newJoinCommand(), newRotateAuthorityCommand(), newRevokeNodeCommand(), newRescueTokenCommand(),
+			newSetReplicasCommand(), newRemoveServerCommand(), newAddShardCommand(), newRecoverCommand(),
+			newAddPlatformCommand(), newDrainPlatformCommand(), newRetirePlatformCommand(),
+			newPolicyCommand(), newAuditCommand(),
+			newAdmissionCommand("pause", "Start no new task; submissions wait, and started jobs continue", true),
+			newAdmissionCommand("resume", "Start waiting tasks again", false)),
+
+		// Processes.
+		newServerCommand(), newAgentCommand(), newSimulatorCommand(),
+
+		// Development and evaluation.
+		newDemoCommand(), newDevCommand(), newBenchCommand(),
+		addSubcommands(newScenarioCommand(),
+			addSubcommands(newScenarioGenerateCommand(),
+				newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
+				newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
+				newCutCommand(), newEvacuationCommand(), newBacklogCommand()),
+			newScenarioImportCommand(), newScenarioBoundCommand(), newScenarioEvaluateCommand(), newScenarioRunCommand(), newScenarioCheckCommand()),
+	)
+	addCompletionCommand(root)
+	return root
+}
+
+func addSubcommands(parent *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
+	parent.AddCommand(subcommands...)
+	return parent
+}
