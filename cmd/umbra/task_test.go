@@ -6,6 +6,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -51,7 +52,16 @@ func TestClientCommandsOnACluster(t *testing.T) {
 	t.Run("limits and explain", testLimitsAndExplain)
 	t.Run("drain", testDrain)
 	t.Run("tenants", testTenants)
+	t.Run("restore names the required servers", testRestoreNamesTheRequiredServers)
 	t.Run("revoked operator", testRevokedOperator)
+}
+
+func testRestoreNamesTheRequiredServers(t *testing.T) {
+	backupPath := filepath.Join(t.TempDir(), "ledger.backup")
+	expectCommand(t, "backup create "+backupPath, 0)
+	directory := t.TempDir()
+	expectCommand(t, fmt.Sprintf("backup restore %s --name server-1 --credentials-dir %s/credentials --data-dir %[2]s/data", backupPath, directory), 0,
+		"Restored 0 shards", "until you also restore and start server-0")
 }
 
 func testSubmitAndWait(t *testing.T) {
