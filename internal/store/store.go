@@ -159,6 +159,9 @@ func openExisting(config Config) (*Store, error) {
 	return s, nil
 }
 
+// makeOptions keeps the default L0CompactionThreshold. With a higher one, the
+// files of the expiry table and the feed, each of which overlaps only its
+// neighbors, pile up in sublevels that every lookup pays for (journal/shard-loop.md).
 func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          s.config.FS,
@@ -169,7 +172,6 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
-		L0CompactionThreshold:       16,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               4 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
