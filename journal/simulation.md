@@ -41,11 +41,15 @@ memory alive that the collector ran almost continuously. With `SetGCPercent(2000
 
 The third was first seen by a periodic check, in 6 of 2,000 seeds. Checking each transaction instead raised that to 309.
 
-It found no safety bug in consensus: 122,000 seeds of the log workload passed at the first attempt. That was suspicious
+It found no lost or conflicting entry in consensus, and 122,000 seeds of the log workload passed at the first attempt. That was suspicious
 enough to test the simulation. Removing the restart rule, the catch-up, the limit on a heartbeat's commit index or
 the clock check each fails within the quick set of 300 seeds. Removing the second round of vote verification does
 not: it needs a vote, a rollback, a confirmation and a catch-up inside one election. The model checker finds that
 case, and it has a scripted test.
+
+The last five bugs needed tens of thousands of seeds each, and one of them appeared only after 122,000 others had
+passed, when a change to the election moved every later random draw. The quick set guards against regressions; it does
+not replace a long run before a release.
 
 ## What it missed
 
