@@ -64,7 +64,16 @@ Less headroom would meet it, and would cost more marking, which already sets the
 
 Three of these servers, with a million live tasks each, took 12.6, 13.5 and 16.8 s from a start to ready.
 Loading read, decoded and indexed each record on one goroutine, and sorted tasks by following pointers.
-Decoding now runs ahead in parallel, and the sort compares keys.
+Decoding now runs ahead in parallel, and the sort compares keys. On a busy 32-core machine, alternating on one
+store of a million tasks, a restart went from 9.2, 9.7 and 10.2 s to 7.2, 7.8 and 7.4 s.
+
+## Ten times the fleet on one machine
+
+6,400 cells, 4 shards on 5 servers, and 4,000 requests a second for 60 s. The leader of shard 0 was killed and
+restarted with an empty disk, and 640 cells were cut by 35%. Every request was answered, the check of 24,910
+tasks found nothing, and each shard ended with a leader of its own. Other work overloaded the machine, so the
+latencies say nothing. An earlier attempt, at a load average above 300, lost its stream from the simulator
+after about 41 s. The checker marked that history incomplete, and reported the missing exits as violations.
 
 ## What breaks first at 1,000 times
 

@@ -41,16 +41,33 @@ includes flushes and compactions; the unit is µs of CPU a task.
 
 | Variant | Write | Lookup | Bytes written |
 | --- | --- | --- | --- |
-| Level 0 threshold 4 (the default) | 30.7 | 9.0 | 1,744 |
+| **Level 0 threshold 4 (the default)** | 30.7 | 9.0 | 1,744 |
 | Threshold 4, large values in blob files | 29.8 | 8.8 | 1,714 |
-| **Threshold 16** | 25.6 | 10.5 | 1,626 |
+| Threshold 16 | 25.6 | 10.5 | 1,626 |
 | Threshold 16, blob files | 22.0 | 10.5 | 1,504 |
 | Threshold 32, blob files | 21.8 | 14.2 | 1,537 |
 
 We expected the change feed's large values to dominate compaction, and blob files to remove that. They gained
 3% alone and 14% with threshold 16 (3% in a repeat on another machine), and the feature is experimental, so
-it is off. Writes run on three replicas and lookups on one, which favors the higher threshold.
+it is off.
+
+Writes run on three replicas and lookups on one, so we chose threshold 16. That was wrong, and a soak showed
+it: 3,000 tasks a second with a retention of 60 s. The store leveled off at 350 to 380 MB after 12 minutes, but
+the leader's resident memory rose from 345 MB at 7 minutes to 819 MB at 19, with a live heap of only 67 MB.
+Opening an iterator for a lookup was 80% of all allocation. Level 0 held 59 files of the expiry table. Each
+spans one retention, so it overlaps its neighbors and adds a sublevel, but no key is covered 8 times, and so
+nothing was ever compacted. The default compacts at an overlap of 2, and is back. In a repeat of 6 minutes
+the leader's memory went from 301 MB at 2 minutes to 327 MB, and those allocations were gone from its profile.
+A soak of 30 minutes has not been run to its end. The figures of
+[shard-speed.md](shard-speed.md) and [scale-out.md](scale-out.md) were measured with 16.
 
 Memtables of 128 MiB made a lookup take 98 to 172 µs. Pebble charges memtables to the block cache, and they
 had displaced the Bloom filters. The cache is now sized for the most memtables that can exist. The same cliff
 returns when the filters of a shard's history outgrow the cache, which by estimate is at 50 million tasks.
+
+## Overload
+
+150,000 requests a second were offered for 20 s, with retries after 1 ms, on a machine so busy that the shard
+decided 4,300 a second in one run and 16,100 in another. A cut of 640 cells committed in 220 ms and in 62 ms.
+The leader stayed under 1 GiB, and the promise check found nothing. We did not establish how soon latency
+returns to normal: the generator was still retrying its backlog when the probe ran.
