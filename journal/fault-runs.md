@@ -17,7 +17,7 @@ favour of giving each fault's target its own process, which kills and pauses nee
 | A job that had exited missed its deadline by waiting 4.4 s to commit | One designated holder was isolated, and was replaced only after a timeout. | Replace an unreachable holder when a commit waits. |
 | P2: one publication took 13.8 s with commits of 1 to 2 s | The client cancelled each attempt on silence just before it would have succeeded, and the publisher's timeout fell back to 1 s after every success. | Hedge instead of cancelling; a constant timeout. |
 | A 2 s job needed 13 extensions and 14 s | Each extension was padded by 200 ms, and arrived after its own end. | Grow the padding. |
-| P4 by arithmetic, seen in no run | A stalled disk was noticed after 2 s, and the margin before a deadline is 2 s. | Notice it after 1.2 s. |
+| P4 by arithmetic, seen in no run | A stalled disk was noticed after 2 s, and the margin before a deadline is 2 s. | Notice it after 1.2 s, and widen the margin to 3 s. |
 | Gaps of 233 to 734 ms after SIGKILL | See below. | |
 
 Three findings were the checker's or the runner's own.
@@ -48,6 +48,8 @@ process. What remained was the kernel itself: about 25 ms to free the leader's m
 one. One follower saw the close at the start of that and the other at the end, and refused to vote until then. The
 election took 8 ms. The first follower now tells the others.
 
+A silent partition (`t8-isolate`, commit `a53b4fd`, same machine) gave gaps of 722 to 741 ms, which is the 700 ms election timeout.
+
 ## Starvation is a fault that the promises do not cover
 
 With load averages of 200 to 500 on 32 cores, whole processes stood still for 2 to 5 s. No run broke P1, P3 or P5 then, but some broke P4 (by 18 ms to
@@ -56,6 +58,12 @@ for this. The runs were repeated after the fixes above, with the clusters' data 
 
 The tests could starve themselves, too. Four fault runs at once saturated two cores, with a median latency of 0.6 to 0.9 s. The
 default is now one run for every two cores, and half of the short runs moved to the long set to keep the suite's length.
+
+## The last pass
+
+All passed, on a shared machine with load averages of 100 to 180: the 8 short runs on one or two shards and again on three, the 45
+handoff runs, and 8 random runs with a new seed (commit `8c4cfdb` or within minutes of it). The two 10-minute link outages and the two
+1-minute quorum outages passed on commits up to half an hour older. Chunks corrupted in transit, overload and a stalled watcher have no fault run here.
 
 ## Separate machines
 
