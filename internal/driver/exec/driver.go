@@ -77,7 +77,11 @@ func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, er
 	if err := os.Chmod(job.InputDirectory, 0o755); err != nil {
 		return nil, err
 	}
-	return startInstance(ctx, job, d.buildSandboxSpec(job))
+	started, err := startInstance(ctx, job, d.buildSandboxSpec(job))
+	if err != nil {
+		return nil, err // A nil *instance would make a non-nil driver.Instance.
+	}
+	return started, nil
 }
 
 func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
