@@ -12,7 +12,7 @@ passed, so the question was what they did not cover.
    the server's routing against the contracts of etcd/raft, Pebble, renameio and the kernel.
 3. A short script for each suspicion from that reading, and for each caveat in the docs.
 
-The harness found one fault by itself (3 below). The scripts and the reading found the rest. Random faults mostly
+The harness found two faults by itself (3 and 16 below). The scripts and the reading found the rest. Random faults mostly
 retrace what the simulation has covered. The faults were where two features meet: a restore and retention, a
 checkpoint call and the run-time limit, a sparse file and a move.
 
@@ -51,7 +51,7 @@ checkpoint call and the run-time limit, a sparse file and a move.
 
 ## Findings
 
-All were fixed by the code's authors. "Rerun" means that the reproduction was repeated on the fix.
+The code's authors fixed all but the last, which the final repeat found and the auditor fixed. "Rerun" means that the reproduction was repeated on the fix.
 
 | | Finding | Cause | Fix | Verified |
 | --- | --- | --- | --- | --- |
@@ -70,6 +70,7 @@ All were fixed by the code's authors. "Rerun" means that the reproduction was re
 | 13 | Credentials, revocations and a disk's identity could vanish in a power loss. | renameio syncs the file but not its directory. The chunk store's ancestors were not synced either. | `internal/durable` | Found by reading. The test machines' file system saves renames with any sync, so they cannot show it. |
 | 14 | A full disk made a server log 14,000 errors in 70 s. | Pebble retries a flush at once. | A delay | Rerun: 156 lines in a shorter run |
 | 15 | Symlinks lost their modification time. | Not restored | Restored | Rerun |
+| 16 | An agent panicked when it woke from a pause that had outlasted its fencing. Any failed or cancelled start of an exec job did that. | The driver returned a nil pointer inside a non-nil interface, and the agent stopped it. | edc5874. Its message also names an invalid `UMBRA_CHECKPOINTS`, but the API refuses that earlier. | A test that fails without the fix, and the same seed again |
 
 Smaller ones: a stray trace file in the repository, and a systemd unit that claimed the sandbox uses control groups.
 
@@ -85,6 +86,9 @@ Every change to the built-in checker, the fault runs and the simulation's checks
 | 471684f, 1639406 | More rules in the simulation | Stricter |
 | 849f66e | Counts a transaction from the end of its millisecond | As strict: shedding has 1 ms less |
 | c096a87 | A stalled leader must be replaced in 1.4 s, not 4 s | Stricter |
+| 8fee7e5 | Corruption of a platform now comes 5 s after a rollback, not during it | The old timing could destroy all three copies, which no promise covers. The corruption no longer overlaps the full and the slow disk. |
+| 8fee7e5 | Four of the eight fault runs need `-faults.long`, and fewer clusters run at once | The same checks, but the default test run and CI cover less |
+| 1125b91 | After failing on a starved machine, an evacuation may send 4.2 times its state, not 1.5, and three cases no longer wait for their jobs to succeed | **Looser.** A test in virtual time asserts the exact rule for pre-copies. |
 | 1dcc38a | A job's run time may be measured on the ledger's clock | As strict while `ledger_time` holds, and unchanged on one machine |
 
 The audit changed one of its own checks. After fix 10, a submission with *another* spec may get the documented
@@ -105,13 +109,20 @@ and approvals, two watchers, and 15 canary jobs at a time, 9 of them real progra
 | 382b45c | 5, 2 | 28 | 27,402 | 6,134 | 471 | 3,717 | 0 |
 | 382b45c, 12 machines | 3, 1 | Below | 24,243 | 5,530 | 1 | 2,770 | 0 |
 | 382b45c, 12 machines | 5, 2 | Below | 24,103 | 5,439 | 0 | 3,060 | 0 |
+| d658e12 | 3, 1 | 28 | 31,345 | 7,006 | 861 | 3,969 | 0 |
+| d658e12 | 5, 2 | 17 | 18,064 | 3,991 | 38 | 2,420 | 1: finding 16 |
+| d658e12, 12 machines | 3, 1 | Below, and drains | 19,792 | 4,384 | 763 | 1,985 | 0 |
+| d658e12, 12 machines | 5, 2 | Below, and drains | 19,534 | 4,394 | 320 | 2,270 | 0 |
+| edc5874 | 3, 1 | 28 | 31,215 | 6,946 | 1,048 | 3,896 | 0 |
+| edc5874 | 5, 2 | 28 | 31,699 | 7,095 | 625 | 4,187 | 0 |
 
 On separate machines, each platform was one machine, and both clusters ran at once. The faults were power losses that
 drop unsynced writes (of one server, one platform, all platforms, and twice of all servers and platforms), partitions in both
-directions and in one, a clock an hour ahead, a wiped platform and a wiped server. Four deferrals outlasted their
+directions and in one, a clock an hour ahead, a wiped platform and a wiped server. Seven deferrals outlasted their
 deadlines while all servers were off, and were rejected within 1 s of the servers' restart, as the guarantees allow.
+Those runs were not repeated after fix 16.
 
-Two more runs on c5c545c ended at finding 3. In one run on 5396512, two paused agents died of SIGHUP at the moment
+Two more runs on c5c545c ended at finding 3, and three shorter ones that passed are omitted. In one run on 5396512, two paused agents died of SIGHUP at the moment
 at which the shell that had started the run exited, and so `recovery` failed; its other checks passed. The product
 sends no SIGHUP, and it did not recur once runs had their own session. The sender was not identified.
 
