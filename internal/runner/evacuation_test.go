@@ -147,3 +147,34 @@ func TestCheckpointPlane(t *testing.T) {
 	}
 	group.Wait()
 }
+
+// On a machine that is not starved, the evacuated jobs also finish within the
+// run, and jobs that rewrite all their state send it little more than once.
+func TestLongEvacuatedJobsFinish(t *testing.T) {
+	if !*longFlag {
+		t.Skip("needs -faults.long")
+	}
+	hotCells := []string{"p0-c1", "p1-c1", "p2-c0", "p2-c1"}
+	for _, run := range []checkpointRun{{
+		name: "fleet_is_full", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(12), newDegradation(nil)),
+	}, {
+		name: "only_cool_receiver_fails", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(16), newDegradation(nil), []scenario.Event{
+			&scenario.Fault{Header: atSecond(1), Action: kill, Target: coolCell, AtStep: scenario.StepReserved},
+		}),
+	}, {
+		name: "jobs_rewrite_all_state", endSeconds: 24,
+		events: slices.Concat(newDegradation(nil), newSourceJobs(12, func(job *scenario.Submit) {
+			job.DirtyFraction, job.CheckpointIntervalSeconds = new(1.0), 0.1
+		})),
+		check: func(t *testing.T, result *report.Report, tasks []report.TaskLine) {
+			expectAllSavedWithoutDisplacement(t, result, tasks)
+			if actual, limit := result.Evacuations[0].BytesSent, int64(1.5*evacuatedJobCount*evacuatedStateBytes); actual > limit {
+				t.Errorf("bytes sent = %d, expected at most %d", actual, limit)
+			}
+		},
+	}} {
+		t.Run(run.name, run.execute)
+	}
+}

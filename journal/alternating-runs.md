@@ -1,0 +1,27 @@
+# The tuned planner against the baseline, on a contended host
+
+**Question.** The planner was tuned in virtual time, and one run on an idle host agreed with it (0.955 against
+0.956). Does the gain hold in alternating runs on fresh seeds?
+
+**Result.** Only in part. [Performance](../docs/performance.md) has the table. Goodput was 0.849, 0.936 and 0.938
+against the baseline's 0.910, 0.902 and 0.903, while virtual time gives 0.947 to 0.950 for the same files. The
+host was contended in all six runs, which was not intended.
+
+**What is known.** The loss is in accepted jobs that did not finish: 1.4% to 5.8%, against 0.5% for the baseline,
+which kept its goodput even in the most contended run. The tuned planner books late, postpones jobs up to their
+deadline and moves ten times as many, so any delay that its 200 ms of padding does not cover costs a whole job.
+
+**What is not known.** Which delay it was. The histories were not kept, and the evaluator models neither periodic
+checkpoints nor a slow disk, which the results of jobs with state must pass. Seed 31 lost far more than the others
+with no more waiting for CPUs, so CPU time alone does not explain it.
+
+**Next.** Keep the histories, and list the accepted tasks that were rejected or late by cause. Then make the margin
+that postponement leaves follow the delays that agents report, and give the evaluator such delays. The wrong
+assumption was that agreement in one undisturbed run validated a policy that spends all its slack.
+
+## A test that was weakened, and restored
+
+Under a load average of 400, two evacuation cases failed: jobs finished before their move, and jobs that rewrite all
+their state sent 1.6 times its size against a limit of 1.5. The default cases now use jobs that outlast the run and
+the structural bound of 4.2, which is looser, as the audit noted. `TestLongEvacuatedJobsFinish` keeps the three cases with their
+original durations and limits.
