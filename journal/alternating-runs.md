@@ -11,6 +11,8 @@ host was contended in all six runs, which was not intended.
 which kept its goodput even in the most contended run. The tuned planner books late, postpones jobs up to their
 deadline and moves ten times as many, so any delay that its 200 ms of padding does not cover costs a whole job.
 
+Seed 31 then reached 0.951 on an idle host, with its leader killed as well, so the workload is not the cause.
+
 **What is not known.** Which delay it was. The histories were not kept, and the evaluator models neither periodic
 checkpoints nor a slow disk, which the results of jobs with state must pass. Seed 31 lost far more than the others
 with no more waiting for CPUs, so CPU time alone does not explain it.

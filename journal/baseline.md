@@ -41,4 +41,6 @@ The checker of that commit reported 164 to 250 `P2/reserved_over_limit` findings
 [fault-runs.md](fault-runs.md) explains. The histories of these three runs were not kept. A 70 s wave recorded later had 75 such
 findings, and none after the fix. To judge the baseline, run `umbra scenario check` of a later commit on its output.
 
+`t1-failover` with seed 31 ran without a finding at `032a136`, with the corrected checker.
+
 The `t8-kill` and `t8-isolate` scenarios did not generate at that commit: their 70 s could not hold the offered load.
