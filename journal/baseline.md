@@ -43,4 +43,7 @@ findings, and none after the fix. To judge the baseline, run `umbra scenario che
 
 `t1-failover` with seed 31 ran without a finding at `032a136`, with the corrected checker.
 
+`t6-cold` has 64 cells. With 640 agent processes (`umbra scenario generate evacuation --platforms 40`) at `cf82554`,
+all 60 jobs moved in 24.7 s, paused for at most 0.10 s and succeeded, with no violation and 5.0 GiB of PSS.
+
 The `t8-kill` and `t8-isolate` scenarios did not generate at that commit: their 70 s could not hold the offered load.
