@@ -2,9 +2,11 @@ package fault
 
 import (
 	"context"
+	"errors"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -156,6 +158,14 @@ func (c *stallingConn) Close() error {
 	}()
 	// An expired deadline ends the calls that are inside the inner connection.
 	return c.Conn.SetDeadline(time.Now())
+}
+
+// SyscallConn returns the socket of the inner connection.
+func (c *stallingConn) SyscallConn() (syscall.RawConn, error) {
+	if socket, isSocket := c.Conn.(syscall.Conn); isSocket {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *stallingConn) SetDeadline(deadline time.Time) error {

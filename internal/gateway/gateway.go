@@ -143,7 +143,7 @@ func (g *Gateway) Serve(listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go g.dispatchConnection(connection)
+		go g.dispatchConnection(&orderedConn{Conn: connection})
 	}
 }
 
@@ -160,7 +160,7 @@ func (g *Gateway) Close() {
 	g.httpServer.Close()
 }
 
-func (g *Gateway) dispatchConnection(tcpConnection net.Conn) {
+func (g *Gateway) dispatchConnection(tcpConnection *orderedConn) {
 	var offersHTTP1 atomic.Bool
 	connection := tls.Server(tcpConnection, g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
 		offersHTTP1.Store(slices.Contains(offered, "http/1.1"))
@@ -174,7 +174,13 @@ func (g *Gateway) dispatchConnection(tcpConnection net.Conn) {
 		tcpConnection.Close()
 		return
 	}
-	switch state := connection.ConnectionState(); {
+	state := connection.ConnectionState()
+	if identity, _ := pki.GetPeerIdentity(state); identity.Role == pki.RoleServer && state.NegotiatedProtocol == RawProtocol {
+		tcpConnection.duplicateInto(rawDescriptors)
+	} else if identity.Role != pki.RoleAgent {
+		tcpConnection.duplicateInto(clientDescriptors)
+	}
+	switch {
 	case state.NegotiatedProtocol == RawProtocol:
 		g.config.ServeRaw(connection)
 	case state.NegotiatedProtocol != "h2" || offersHTTP1.Load():
