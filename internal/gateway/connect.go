@@ -21,7 +21,7 @@ func (g *Gateway) registerConnectService(description *grpc.ServiceDesc, implemen
 		g.connectServer.Register(connect.Method{
 			Spec: connect.Spec{Procedure: prefix + method.MethodName, StreamType: connect.StreamTypeUnary},
 			Handler: func(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
-				response, err := method.Handler(implementation, newCallContext(ctx), stream.Receive, g.config.UnaryInterceptor)
+				response, err := method.Handler(implementation, newCallContext(ctx), stream.Receive, nil)
 				if err != nil {
 					return convertError(err)
 				}
@@ -45,7 +45,7 @@ func (g *Gateway) mountConnectServer() {
 	// A misspelled field is an error that names it, not a silent default.
 	jsonCodec.UnmarshalOptions.DiscardUnknown = false
 	connecthttp.Mount(g.mux, g.connectServer,
-		connecthttp.WithCodecs(jsonCodec, connectproto.NewBinaryCodec()),
+		connecthttp.WithCodecs(boundedConnectCodec{jsonCodec, countJSONFields}, boundedConnectCodec{connectproto.NewBinaryCodec(), countBinaryFields}),
 		connecthttp.WithReadMaxBytes(MaxRequestBytes),
 		connecthttp.WithCompressMinBytes(16<<10),
 	)

@@ -25,6 +25,8 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kobalt-orbital/umbra/internal/pki"
@@ -48,7 +50,8 @@ const (
 type Config struct {
 	Credentials *pki.Credentials
 	// The interceptors run for every call, whatever its protocol. The context
-	// holds the incoming metadata and the peer.
+	// holds the incoming metadata and the peer. UnaryInterceptor runs before the
+	// request is decoded, so its request is nil.
 	UnaryInterceptor  grpc.UnaryServerInterceptor
 	StreamInterceptor grpc.StreamServerInterceptor
 	// ServeRaw serves and closes a RawProtocol connection.
@@ -74,8 +77,8 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
 	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
-	g.clientServer = g.newGRPCServer(MaxRequestBytes, defaultKeepalive)
-	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, cmp.Or(config.NodeKeepalive, defaultKeepalive))
+	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive)
+	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive))
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -93,10 +96,10 @@ func New(config Config) *Gateway {
 	return g
 }
 
-func (g *Gateway) newGRPCServer(maxMessageBytes int, keepaliveParameters keepalive.ServerParameters) *grpc.Server {
+func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, keepaliveParameters keepalive.ServerParameters) *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
-		grpc.UnaryInterceptor(g.config.UnaryInterceptor),
+		grpc.ForceServerCodecV2(codec),
 		grpc.StreamInterceptor(g.config.StreamInterceptor),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
@@ -113,6 +116,7 @@ func (g *Gateway) newGRPCServer(maxMessageBytes int, keepaliveParameters keepali
 
 // RegisterService serves implementation as gRPC and as Connect.
 func (g *Gateway) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	description = interceptBeforeDecoding(*description, g.config.UnaryInterceptor)
 	g.clientServer.RegisterService(description, implementation)
 	g.nodeServer.RegisterService(description, implementation)
 	g.registerConnectService(description, implementation)
