@@ -1,6 +1,8 @@
 """A client of the JSON API that records every call. It never retries unless it is told to."""
 
+import contextlib
 import http.client
+import itertools
 import json
 import random
 import ssl
@@ -15,7 +17,12 @@ from urllib.parse import urlsplit
 Json = dict[str, Any]
 
 OPERATOR = ""
-RETRYABLE_CODES = {"unavailable", "resource_exhausted", "no_reply"}
+RETRYABLE_CODES = {"unavailable", "resource_exhausted", "deadline_exceeded", "no_reply"}
+# The Connect name of each gRPC status code, by its number.
+CODE_NAMES = """ok canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
+    resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
+    unauthenticated""".split()  # noqa: SIM905
+MISSING_RESULT: Json = {"errorCode": CODE_NAMES.index("internal"), "errorMessage": "the batch lacks a result"}
 CALL_TIMEOUT_SECONDS = 4.0
 END_OF_STREAM_FLAG = 2
 
@@ -44,20 +51,22 @@ class Recorder:
 class Client:
     """Sends each call to a random server. It is safe for concurrent use."""
 
+    transport = "json"
+
     def __init__(self, config_path: Path, recorder: Recorder) -> None:
         self.config: Json = json.loads(config_path.read_text())
         self.recorder = recorder
+        self.tokens: dict[str, str] = {OPERATOR: self.config["operator_token"]}
         self._context = ssl.create_default_context(cafile=config_path.parent / self.config["ca_file"])
         self._idle_connections: dict[str, list[http.client.HTTPSConnection]] = {}
 
     def _connect(self, endpoint: str) -> http.client.HTTPSConnection:
-        return http.client.HTTPSConnection(
-            urlsplit(endpoint).netloc, context=self._context, timeout=CALL_TIMEOUT_SECONDS
-        )
+        # The simulator's stream has no heartbeat.
+        timeout = 30 if endpoint == self.config["simulator_endpoint"] else CALL_TIMEOUT_SECONDS
+        return http.client.HTTPSConnection(urlsplit(endpoint).netloc, context=self._context, timeout=timeout)
 
     def _build_headers(self, tenant: str, content_type: str) -> dict[str, str]:
-        token = self.config["tenant_tokens"][tenant] if tenant else self.config["operator_token"]
-        return {"Authorization": f"Bearer {token}", "Content-Type": content_type}
+        return {"Authorization": f"Bearer {self.tokens[tenant]}", "Content-Type": content_type}
 
     def send_call(self, tenant: str, method: str, request: Json, endpoint: str) -> Json:
         """Makes one unrecorded call, and raises CallError if it fails."""
@@ -82,8 +91,10 @@ class Client:
 
     def call_once(self, tenant: str, method: str, request: Json) -> Json:
         """Makes one recorded call, and raises CallError if it fails."""
-        endpoint = random.choice(self.config["endpoints"])
+        is_for_simulator = method.startswith("SimulatorService/")
+        endpoint = self.config["simulator_endpoint"] if is_for_simulator else random.choice(self.config["endpoints"])
         event: Json = {"start": time.time(), "tenant": tenant, "method": method, "endpoint": endpoint}
+        event["transport"] = self.transport
         event["request"] = {key: value for key, value in request.items() if key != "data"}
         try:
             response = self.send_call(tenant, method, request, endpoint)
@@ -92,6 +103,32 @@ class Client:
             raise
         self.recorder.record_event("call", **event, code="ok", response=response)
         return response
+
+    @contextlib.contextmanager
+    def record_submissions(self, tenant: str, requests: list[Json], form: str) -> Iterator[list[Json]]:
+        """Records a SubmitTask call for each request, from the SubmitResults that the caller adds to the list."""
+        event: Json = {"start": time.time(), "tenant": tenant, "method": "TaskService/SubmitTask"}
+        event["transport"] = f"{self.transport} {form}"
+        results: list[Json] = []
+        try:
+            yield results
+        except CallError as error:
+            for request in requests:
+                self.recorder.record_event(
+                    "call", **event, request=request, code=error.code, message=str(error), response={}
+                )
+            raise
+        for request, result in itertools.zip_longest(requests, results, fillvalue=MISSING_RESULT):
+            code, message = CODE_NAMES[result.get("errorCode", 0)], result.get("errorMessage", "")
+            response = {"task": result["task"]} if code == "ok" else {}
+            self.recorder.record_event("call", **event, request=request, code=code, message=message, response=response)
+
+    def submit_batch(self, tenant: str, requests: list[Json]) -> None:
+        endpoint = random.choice(self.config["endpoints"])
+        with self.record_submissions(tenant, requests, "batch") as results:
+            results += self.send_call(tenant, "TaskService/SubmitTaskBatch", {"requests": requests}, endpoint)[
+                "results"
+            ]
 
     def call_with_retries(self, tenant: str, method: str, request: Json, timeout_seconds: float = 90) -> Json:
         deadline = time.time() + timeout_seconds
@@ -102,6 +139,9 @@ class Client:
                 if error.code not in RETRYABLE_CODES or time.time() > deadline:
                     raise
                 time.sleep(0.1)
+
+    def create_token(self, tenant: str) -> Json:
+        return self.call_with_retries(OPERATOR, "TokenService/CreateToken", {"role": "ROLE_TENANT", "tenant": tenant})
 
     def list_pages(self, method: str, field: str) -> list[Json]:
         items: list[Json] = []

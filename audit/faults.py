@@ -1,25 +1,27 @@
 """Fault sequences. Each stays within the conditions of docs/guarantees.md, and ends with every process running."""
 
 import operator
-import random
 import signal
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from api import OPERATOR, CallError, Client, Json
+from api import OPERATOR, RETRYABLE_CODES, CallError, Json
 from cluster import Cluster, wait_until
+from disturbances import Disturber, list_fault_names
+from history import get_platform
+from workload import TENANTS, Workload
 
 RECOVERY_TIMEOUT_SECONDS = 45
 
 
-class Injector:
+class Injector(Disturber):
     """Plays the methods named inject_*, and records them."""
 
-    def __init__(self, cluster: Cluster, client: Client, seed: int) -> None:
-        self.cluster, self.client, self.random = cluster, client, random.Random(seed)
-        self.platforms = sorted({name.rsplit("-", 1)[0] for name in cluster.agents})
+    def __init__(self, cluster: Cluster, workload: Workload, seed: int) -> None:
+        super().__init__(workload, seed)
+        self.cluster = cluster
 
     def play_fault(self, name: str) -> bool:
         """Reports whether the cluster recovered from the fault."""
@@ -36,7 +38,7 @@ class Injector:
 
     def is_healthy(self) -> bool:
         try:
-            cells = self.client.call_once(OPERATOR, "FleetService/ListCells", {})["cells"]
+            cells = self.client.call_once(OPERATOR, "FleetService/ListCells", {"pageSize": 1000})["cells"]
             is_converged = all(shard.get("converged") for shard in self.get_shards())
         except CallError:
             return False
@@ -61,10 +63,6 @@ class Injector:
         self.client.recorder.record_event(
             "command", start=start, arguments=arguments, exit_code=result.returncode, stderr=result.stderr[-500:]
         )
-
-    def set_limit(self, platforms: list[str], factor: float) -> None:
-        self.run_command("limit", "set", "--target", ",".join(platforms), "--power-factor", str(factor))
-        self.client.recorder.record_event("limit", platforms=platforms, factor=factor)
 
     def record_outage(self, start: float) -> None:
         """Records that some shard has had no quorum, or no telemetry, from start until now."""
@@ -191,7 +189,7 @@ class Injector:
 
     def inject_pause_platform(self) -> None:
         platform = self.random.choice(self.platforms)
-        self.pause_processes([name for name in self.cluster.agents if name.startswith(platform + "-")], 12)
+        self.pause_processes([name for name in self.cluster.agents if get_platform(name) == platform], 12)
 
     def inject_wipe_agents(self) -> None:
         self.replace_data(self.choose_agents(2), self.cluster.wipe_data)
@@ -231,12 +229,6 @@ class Injector:
             self.run_command("cell", "restore", source)
             wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
 
-    def inject_abort_drains(self) -> None:
-        for name in self.random.choices(self.cluster.agents, k=20):
-            self.client.call_with_retries(OPERATOR, "FleetService/DrainCell", {"cell": name})
-            time.sleep(self.random.uniform(0, 0.3))
-            self.client.call_with_retries(OPERATOR, "FleetService/RestoreCell", {"cell": name})
-
     def inject_pause_admission(self) -> None:
         self.run_command("cluster", "pause")
         self.restart_processes([*self.choose_minority(), *self.choose_agents(1)], 5)
@@ -257,6 +249,48 @@ class Injector:
     def inject_add_shard(self) -> None:
         self.run_command("cluster", "add-shard", str(len(self.get_shards())), *self.cluster.servers)
 
+    def probe_access(self, case: str, token: str, expected_code: str, tenant: str = "") -> None:
+        """Lists tasks with token on every server."""
+        self.client.tokens["probe"] = token
+        for endpoint in self.client.config["endpoints"]:
+            code, deadline = "no_reply", time.time() + RECOVERY_TIMEOUT_SECONDS
+            while code in RETRYABLE_CODES and time.time() < deadline:
+                try:
+                    self.client.send_call("probe", "TaskService/ListTasks", {"filter": {"tenant": tenant}}, endpoint)
+                    code = "ok"
+                except CallError as error:
+                    code = error.code
+                    time.sleep(0.05)
+            self.client.recorder.record_event(
+                "access", case=case, endpoint=endpoint, code=code, expected_code=expected_code
+            )
+
+    def inject_revoke_token(self) -> None:
+        """The revocation must also hold on a server whose disk is rolled back to before it."""
+        created, leader = self.client.create_token("probe"), self.choose_minority()[0]
+        self.probe_access("a new token", created["token"], "ok")
+        self.probe_access("another tenant's list", created["token"], "permission_denied", TENANTS[0])
+        self.cluster.save_data(leader)
+        self.client.call_with_retries(OPERATOR, "TokenService/RevokeToken", {"id": created["info"]["id"]})
+        self.probe_access("a revoked token", created["token"], "unauthenticated")
+        self.cluster.kill_processes([leader])
+        self.cluster.roll_back_data(leader)
+        self.cluster.start_processes([leader])
+        self.probe_access("a revoked token after a rollback", created["token"], "unauthenticated")
+
+    def inject_flood_during_failover(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            flood = pool.submit(self.inject_flood)
+            time.sleep(2)
+            self.inject_kill_servers()
+            flood.result()
+
+    def inject_pause_each_server(self) -> None:
+        """Calls that a client has abandoned on a paused server arrive there after the client's later calls."""
+        for name in self.cluster.servers:
+            self.pause_processes([name], 12)
+            wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+
     def inject_overlapping_faults(self) -> None:
         """Each round plays a fault of the servers, one of the agents, and drains, all at once."""
         server_faults = [self.inject_kill_servers, self.inject_roll_back_servers, self.inject_cut_during_failover]
@@ -272,4 +306,14 @@ class Injector:
             wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
 
 
-FAULT_NAMES = [name.removeprefix("inject_") for name in vars(Injector) if name.startswith("inject_")]
+FAULT_NAMES = list_fault_names(Injector)
+# These need one cell in each agent process.
+CELL_FAULT_NAMES = {
+    "kill_everything",
+    "pause_platform",
+    "wipe_agents",
+    "roll_back_agents",
+    "corrupt_then_drain_agent",
+    "drain_and_wipe_three_agents",
+    "kill_during_drain",
+}

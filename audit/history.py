@@ -1,15 +1,21 @@
 """A recorded run, indexed for the checks."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime
+from functools import cache
 
 from api import Json
 
 Key = tuple[str, str]  # tenant and request ID
+Violations = Iterator[str]
 
 APPROVAL_THRESHOLD_WATTS = 600
 NOMINAL_POWER_WATTS = 2000
+# This tenant has a quota of running power, and that one floods the cluster.
+CAPPED_TENANT, CAPPED_POWER_WATTS = "capped", 900
+FLOODING_TENANT = "flooding"
 # The time within which the ledger must follow a limit, or catch up after an outage.
 GRACE_SECONDS = 5
 FINAL_STATES = {f"TASK_STATE_{name}" for name in ("SUCCEEDED", "FAILED", "CANCELLED", "REJECTED")}
@@ -19,6 +25,7 @@ def is_finished(task: Json) -> bool:
     return task["state"] in FINAL_STATES
 
 
+@cache
 def parse_time(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
 
@@ -30,6 +37,10 @@ def get_key(task: Json) -> Key:
 def get_number(message: Json, field: str) -> int:
     """Returns an integer field, which the JSON mapping omits if zero and quotes if 64-bit."""
     return int(message.get(field, 0))
+
+
+def get_platform(cell: str) -> str:
+    return cell.rsplit("-", 1)[0]
 
 
 @dataclass
@@ -76,6 +87,9 @@ class History:
 
     def list_calls(self, key: Key, method: str) -> list[Json]:
         return [call for call in self.calls[key] if call["method"] == f"TaskService/{method}"]
+
+    def list_method_calls(self, method: str) -> list[Json]:
+        return [call for call in self.events["call"] if call["method"] == method]
 
     def is_in_outage(self, time: float) -> bool:
         """Reports whether time is in an outage or its grace period."""

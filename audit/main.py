@@ -1,6 +1,7 @@
 """Audits Umbra's promises from outside: runs clients while nodes fail, records it all, and checks the record."""
 
 import argparse
+import itertools
 import json
 import random
 import sys
@@ -11,7 +12,9 @@ from pathlib import Path
 from api import Client, Recorder
 from checks import CHECKS
 from cluster import Cluster
-from faults import FAULT_NAMES, Injector
+from disturbances import Disturber, list_fault_names
+from faults import CELL_FAULT_NAMES, FAULT_NAMES, Injector
+from grpc_api import GrpcClient
 from history import History, get_number
 from workload import Workload
 
@@ -24,8 +27,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("directory", type=Path, help="new directory for the cluster and history.jsonl")
     mode = parser.add_mutually_exclusive_group(required=True)
     mode.add_argument("--binary", type=Path, help="start a cluster with this umbra binary, and inject faults")
-    mode.add_argument("--config", type=Path, help="load the empty cluster of this file, and inject no faults")
+    mode.add_argument("--config", type=Path, help="load the empty cluster of this file, and stop no process")
     mode.add_argument("--check", action="store_true", help="only check the history that directory already has")
+    parser.add_argument("--relay", type=Path, default=Path("relay"), help="the program that relay/main.go builds")
+    parser.add_argument("--large", action="store_true", help="640 cells on orbits, in 40 processes")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
@@ -34,15 +39,26 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def create_workload(arguments: argparse.Namespace, config_path: Path, recorder: Recorder) -> Workload:
+    grpc_client = GrpcClient(arguments.relay.resolve(), config_path, recorder)
+    return Workload(Client(config_path, recorder), grpc_client, arguments.seed)
+
+
 def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
     flags = ["--servers", arguments.servers, "--shards", arguments.shards]
-    flags += ["--platforms", 3 * arguments.shards, "--cells-per-platform", 3]
+    fault_names = random.Random(arguments.seed).sample(FAULT_NAMES, len(FAULT_NAMES))
+    if arguments.large:
+        flags += ["--platforms", 40, "--cells-per-platform", 16, "--cells-per-process", 16]
+        flags += ["--orbits", "--time-scale", 20]
+        fault_names = [name for name in fault_names if name not in CELL_FAULT_NAMES]
+    else:
+        flags += ["--platforms", 3 * arguments.shards, "--cells-per-platform", 3]
     cluster = Cluster(arguments.binary.resolve(), arguments.directory.resolve() / "cluster", list(map(str, flags)))
     try:
-        client = Client(cluster.config_path, recorder)
-        workload, injector = Workload(client, arguments.seed), Injector(cluster, client, arguments.seed)
+        workload = create_workload(arguments, cluster.config_path, recorder)
+        injector = Injector(cluster, workload, arguments.seed)
         workload.start()
-        for name in arguments.faults or random.Random(arguments.seed).sample(FAULT_NAMES, len(FAULT_NAMES)):
+        for name in arguments.faults or fault_names:
             time.sleep(3)
             print(time.strftime("%T"), name, flush=True)
             if not injector.play_fault(name):
@@ -52,10 +68,16 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
         cluster.stop()
 
 
-def run_without_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
-    workload = Workload(Client(arguments.config, recorder), arguments.seed)
+def run_with_disturbances(arguments: argparse.Namespace, recorder: Recorder) -> None:
+    workload = create_workload(arguments, arguments.config, recorder)
+    disturber, deadline = Disturber(workload, arguments.seed), time.time() + arguments.seconds
     workload.start()
-    time.sleep(arguments.seconds)
+    for name in itertools.cycle(list_fault_names(Disturber)):
+        time.sleep(5)
+        if time.time() > deadline:
+            break
+        print(time.strftime("%T"), name, flush=True)
+        getattr(disturber, f"inject_{name}")()
     workload.stop(FINISH_TIMEOUT_SECONDS)
 
 
@@ -63,6 +85,8 @@ def print_summary(history: History) -> None:
     tasks = history.final_tasks.values()
     print("faults:", len(history.events["fault"]), "commits:", len(history.commits[0]))
     print("calls:", dict(Counter(call["code"] for call in history.events["call"])))
+    print("transports:", dict(Counter(call["transport"] for call in history.events["call"])))
+    print("meter samples:", sum(len(event["samples"]) for event in history.events["meters"]))
     print("tasks:", dict(Counter(task["state"].removeprefix("TASK_STATE_") for task in tasks)))
     print("jobs:", dict(Counter(task["spec"]["labels"]["job"] for task in tasks)))
     print("moves:", sum(get_number(task, "moveCount") for task in tasks))
@@ -87,7 +111,7 @@ def main() -> int:
     path = arguments.directory / "history.jsonl"
     if not arguments.check:
         arguments.directory.mkdir(parents=True)
-        (run_with_faults if arguments.binary else run_without_faults)(arguments, Recorder(path))
+        (run_with_faults if arguments.binary else run_with_disturbances)(arguments, Recorder(path))
     return 0 if check_history(path) else 1
 
 

@@ -5,8 +5,9 @@ import unittest
 from typing import Any
 
 from api import Json
-from checks import CHECKS, compute_digest
-from history import History
+from checks import CHECKS
+from history import CAPPED_POWER_WATTS, CAPPED_TENANT, FLOODING_TENANT, History
+from job_checks import compute_digest
 
 Events = dict[str, Json]
 KEY = ["example", "chain-1"]
@@ -21,6 +22,7 @@ def format_time(second: int) -> str:
 def build_events() -> Events:
     """Returns, by name, the events of a task that is approved, commits two outputs and succeeds."""
     spec = {"powerWatts": 700, "deadline": format_time(50), "stateBytes": "9", "labels": {"job": "chain"}}
+    spec |= {"platforms": ["p0"], "earliestStart": format_time(1), "duration": "1s"}
     spec["exec"] = {"env": {"STEP_COUNT": "2"}}
     decisions = [
         {"version": str(version), "outcome": outcome, "decidedAt": format_time(version), "reason": {"code": "CODE"}}
@@ -45,7 +47,11 @@ def build_events() -> Events:
         "finishedAt": format_time(3),
     }
     cell = {"name": "p0-c0", "platform": "p0", "powerLimitWatts": 2000, "heatLimitWatts": 1900}
-    cell |= {"safetyPowerWatts": 200, "safetyHeatWatts": 200, "reservedPowerWatts": 200}
+    cell |= {"safetyPowerWatts": 200, "safetyHeatWatts": 200, "reservedPowerWatts": 200, "reservedHeatWatts": 200}
+    cell["timeline"] = [
+        {"start": format_time(second), "powerLimitWatts": watts, "heatLimitWatts": 1900}
+        for second, watts in ((0, 2000), (8, 1000))
+    ]
     first = json.dumps({"index": 0, "epoch": 1, "previous": "none", "before": "a", "after": "b"})
     second = json.dumps({"index": 1, "epoch": 1, "previous": compute_digest(first), "before": "b", "after": "c"})
 
@@ -67,7 +73,22 @@ def build_events() -> Events:
         commit = {"sequence": time, "time": format_time(time), "tasks": [task], "cells": [cell]}
         return {"kind": "commit", "time": ORIGIN + time + 0.1, "watcher": 0, "commit": commit}
 
+    def build_sample(second: int, limit_watts: int, load_watts: int) -> Json:
+        sample = {"cell": "p0-c0", "timeUnixNanos": (int(ORIGIN) + second) * 10**9, "heatLimitMilliwatts": 1_900_000}
+        return sample | {"powerLimitMilliwatts": limit_watts * 1000, "powerMilliwatts": load_watts * 1000}
+
+    def build_write(time: int, value: int) -> Json:
+        return build_call(time, "TenantService/SetQuota", {"quota": {"liveTasks": value}}, {})
+
+    samples = [build_sample(*values) for values in ((0, 2000, 1500), (10, 1000, 1500), (14, 1000, 900), (30, 1000, 0))]
+    forecast = {"start": ORIGIN + 8, "end": ORIGIN + 8, "platforms": ["p0"], "factor": 0.5}
     events = {
+        "meters": {"kind": "meters", "samples": samples},
+        "forecast": {"kind": "forecast", **forecast},
+        "old_write": build_write(1, 1),
+        "new_write": build_write(2, 2),
+        "read": build_call(3, "TenantService/GetTenant", {}, {"quota": {"liveTasks": "2"}}),
+        "access": {"kind": "access", "case": "", "endpoint": "", "code": "ok", "expected_code": "ok"},
         "submit": build_call(1, "TaskService/SubmitTask", {"spec": spec}, {"task": pending}),
         "approve": build_call(2, "TaskService/ApproveTask", {"approved": True}, {"task": running}),
         "get": build_call(4, "TaskService/GetTask", {}, {"task": finished}),
@@ -76,7 +97,7 @@ def build_events() -> Events:
         "running": build_commit(2, running),
         "finished": build_commit(3, finished),
         "listing": {"kind": "listing", "start": ORIGIN + 5, "listed": [[*KEY, 3]]},
-        "limit": {"kind": "limit", "time": ORIGIN + 10, "platforms": ["p0"], "factor": 0.5},
+        "limit": {"kind": "limit", "start": ORIGIN + 10, "platforms": ["p0"], "factor": 0.5},
         "fault": {"kind": "fault", "name": "kill_servers", "is_recovered": True, "exited": []},
         "command": {"kind": "command", "arguments": [], "exit_code": 0, "stderr": ""},
         "early": {
@@ -107,6 +128,12 @@ def set_value(events: Events, path: str, value: Any) -> None:
 
 
 WRONG_LINK = json.dumps({"index": 1, "epoch": 1, "previous": "other", "before": "b", "after": "c"})
+CAPPED_TASK = {
+    "tenant": CAPPED_TENANT,
+    "requestId": "large",
+    "reservation": [],
+    "spec": {"powerWatts": CAPPED_POWER_WATTS + 1},
+}
 MUTATIONS: list[tuple[str, str, Any]] = [
     ("decisions", "final.decisions.1.version", "3"),
     ("decisions", "final.decisions.0.reason", {}),
@@ -122,14 +149,32 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("idempotency", "submit.request.spec.labels", {"job": "other"}),
     ("watches", "running", DELETE),
     ("watches", "finished", DELETE),
+    ("idempotency", "get.response.task.requestId", "other"),
+    ("watcher_agreement", "finished.commit.sequence", 1),
+    ("operator_writes", "read.response.quota.liveTasks", "1"),
+    ("overload", "submit.code", "resource_exhausted"),
+    ("access", "access.code", "unauthenticated"),
     ("lifecycle", "running.commit.tasks.0.state", "TASK_STATE_FAILED"),
     ("lifecycle", "finished.commit.tasks.0.state", "TASK_STATE_CANCELLED"),
     ("lifecycle", "approve.method", "TaskService/CancelTask"),
     ("approvals", "approve", DELETE),
     ("approvals", "approve.request.approved", False),
-    ("committed_budgets", "running.commit.cells.0.powerLimitWatts", 899),
+    ("committed_budgets", "running.commit.cells.0.timeline.0.powerLimitWatts", 899),
+    ("committed_budgets", "running.commit.cells.0.timeline.1.powerLimitWatts", 899),
     ("committed_budgets", "running.commit.tasks.0.reservation.0.heatWatts", 1701),
     ("limit_cuts", "cells.response.cells.0.reservedPowerWatts", 1001),
+    ("limit_cuts", "meters.samples.2.heatLimitMilliwatts", 1000),
+    ("limit_cuts", "limit.factor", 0.09),
+    ("forecasts", "forecast.factor", 0.49),
+    ("forecasts", "forecast.platforms", ["p1"]),
+    ("metered_loads", "meters.samples.2.powerMilliwatts", 1_001_000),
+    ("metered_loads", "meters.samples.2.heatMilliwatts", 1_901_000),
+    ("metered_loads", "meters", DELETE),
+    ("quotas", "running.commit.tasks", [CAPPED_TASK]),
+    ("grants", "running.commit.tasks.0.cell", "p1-c0"),
+    ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 699),
+    ("grants", "running.commit.tasks.0.reservation.0.powerWatts", 701),
+    ("grants", "finished.commit.tasks.0.startedAt", format_time(0)),
     ("epochs", "finished.commit.tasks.0.epoch", "0"),
     ("epochs", "running.commit.tasks.0.epoch", "0"),
     ("epochs", "finished.commit.tasks.0.checkpoint.holders", ["p0-c0", "p1-c0"]),
@@ -169,6 +214,23 @@ class ChecksTest(unittest.TestCase):
         events = build_events()
         events["submit"]["code"], events["get"]["code"] = "already_exists", "not_found"
         self.assertTrue(list(CHECKS["idempotency"](History([events["submit"], events["get"]]))))
+
+    def test_watchers_with_different_commits_are_found(self) -> None:
+        first, second = build_events()["running"], build_events()["running"] | {"watcher": 1}
+        self.assertFalse(list(CHECKS["watcher_agreement"](History([first, second]))))
+        second["commit"]["tasks"][0]["cell"] = "p1-c0"
+        self.assertTrue(list(CHECKS["watcher_agreement"](History([first, second]))))
+
+    def test_flood_that_starves_another_tenant_is_found(self) -> None:
+        refusal = build_events()["submit"] | {"code": "resource_exhausted"}
+        flood = {"kind": "flood", "start": ORIGIN, "time": ORIGIN + 5}
+        self.assertFalse(list(CHECKS["overload"](History([flood, refusal | {"tenant": FLOODING_TENANT}]))))
+        self.assertTrue(list(CHECKS["overload"](History([flood, refusal]))))
+
+    def test_success_without_work_is_found(self) -> None:
+        events = build_events()
+        events["pending"]["commit"]["tasks"][0]["spec"] |= {"synthetic": {}, "duration": "2s"}
+        self.assertTrue(list(CHECKS["grants"](History(list(events.values())))))
 
     def test_each_check_has_a_mutation(self) -> None:
         self.assertEqual({name for name, _, _ in MUTATIONS}, set(CHECKS))

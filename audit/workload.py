@@ -1,9 +1,10 @@
-"""The clients: submitters, racing callers, watchers, and readers of cells, outputs and logs."""
+"""The clients: submitters, racing callers, watchers, and readers of cells, meters, outputs and logs."""
 
 import base64
 import contextlib
 import hashlib
 import itertools
+import math
 import random
 import threading
 import time
@@ -15,7 +16,8 @@ from pathlib import Path
 
 from api import OPERATOR, RETRYABLE_CODES, CallError, Client, Json
 from cluster import wait_until
-from history import APPROVAL_THRESHOLD_WATTS, Key, is_finished
+from grpc_api import GrpcClient
+from history import APPROVAL_THRESHOLD_WATTS, CAPPED_POWER_WATTS, CAPPED_TENANT, FLOODING_TENANT, Key, is_finished
 
 TENANTS = ["example", "korin-survey"]
 JOB_DIRECTORY = Path(__file__).parent / "jobs"
@@ -31,13 +33,18 @@ def format_time(offset_seconds: float) -> str:
 class Workload:
     """Runs the clients on threads from start until stop."""
 
-    def __init__(self, client: Client, seed: int) -> None:
-        self.client, self.random = client, random.Random(seed)
+    def __init__(self, client: Client, grpc_client: GrpcClient, seed: int) -> None:
+        self.client, self.grpc_client, self.random = client, grpc_client, random.Random(seed)
+        grpc_client.tokens = client.tokens
         self.record_event = client.recorder.record_event
         cells = client.list_pages("FleetService/ListCells", "cells")
+        self.cells = [cell["name"] for cell in cells]
         self.cell_count, self.platforms = len(cells), sorted({cell["platform"] for cell in cells})
         self.request_numbers = itertools.count(seed * 1_000_000)
-        self.recent_requests: list[tuple[str, Json]] = []
+        self.write_numbers = itertools.count(1)
+        # A large fleet gets more tasks, and longer ones.
+        self.load_factor = math.ceil(math.sqrt(self.cell_count / 60))
+        self.requests: list[tuple[str, Json]] = []
         self.live_keys: set[Key] = set()
         self.is_submitting = self.is_watching = True
         self.submitters: list[threading.Thread] = []
@@ -46,12 +53,15 @@ class Workload:
     def start(self) -> None:
         policy = {"policy": {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS}}
         self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", policy)
+        for tenant in [*TENANTS, CAPPED_TENANT, FLOODING_TENANT]:
+            self.client.tokens[tenant] = self.client.create_token(tenant)["token"]
+        quota = {"tenant": CAPPED_TENANT, "quota": {"runningPowerWatts": CAPPED_POWER_WATTS}}
+        self.client.call_with_retries(OPERATOR, "TenantService/SetQuota", quota)
+        threading.Thread(target=self.watch_meters, daemon=True).start()
         cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
-        self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(2)]
-        actions: list[Callable[[], None]] = [self.submit_filler, self.race_request] * 6 + [
-            self.read_cells,
-            self.read_listing,
-        ]
+        self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(3)]
+        actions: list[Callable[[], None]] = [self.submit_fillers, self.race_request] * 6
+        actions += [self.read_cells, self.read_listing, self.write_register, self.read_register]
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
@@ -66,13 +76,12 @@ class Workload:
             time.sleep(self.random.uniform(0.05, 0.35))
 
     def watch_tasks(self, watcher: int, cursor: str) -> None:
-        """Watcher 0 keeps its stream. Watcher 1 resumes on a random server after every few responses."""
+        """Watcher 0 keeps its stream, 1 resumes on a random server after every few responses, and 2 uses gRPC."""
+        client = self.grpc_client if watcher == 2 else self.client
         while self.is_watching:
-            responses = self.client.read_stream(
-                OPERATOR, "TaskService/WatchTasks", {"cursor": cursor, "includeCells": True}
-            )
+            responses = client.read_stream(OPERATOR, "TaskService/WatchTasks", {"cursor": cursor, "includeCells": True})
             try:
-                for response in itertools.islice(responses, 40 if watcher else None):
+                for response in itertools.islice(responses, 40 if watcher == 1 else None):
                     cursor = response["cursor"]
                     for commit in response.get("commits", []):
                         self.record_event("commit", watcher=watcher, commit=commit)
@@ -89,8 +98,31 @@ class Workload:
             update = self.live_keys.discard if is_finished(task) else self.live_keys.add
             update((task["tenant"], task["requestId"]))
 
+    def watch_meters(self) -> None:
+        """Records the simulator's samples, and the end of each stream of them."""
+        endpoint = self.client.config["simulator_endpoint"]
+        while self.is_watching:
+            with contextlib.suppress(CallError):
+                for response in self.client.read_stream(OPERATOR, "SimulatorService/Observe", {}, endpoint):
+                    if "samples" in response:
+                        self.record_event("meters", samples=response["samples"])
+            self.record_event("meters", samples=[])
+            time.sleep(0.1)
+
+    def choose_client(self) -> Client:
+        return self.random.choice([self.client, self.grpc_client])
+
     def read_cells(self) -> None:
-        self.client.call_once(OPERATOR, "FleetService/ListCells", {})
+        self.choose_client().call_once(OPERATOR, "FleetService/ListCells", {"pageSize": 1000})
+        time.sleep(self.cell_count / 400)
+
+    def write_register(self) -> None:
+        """Counts up in the quota of a tenant without tasks."""
+        request = {"tenant": "register", "quota": {"liveTasks": next(self.write_numbers)}}
+        self.grpc_client.call_once(OPERATOR, "TenantService/SetQuota", request)
+
+    def read_register(self) -> None:
+        self.choose_client().call_once(OPERATOR, "TenantService/GetTenant", {"tenant": "register"})
 
     def read_listing(self) -> None:
         """Pages through every task, on changing servers. Only the keys and revisions are recorded."""
@@ -104,16 +136,30 @@ class Workload:
         self.record_event("listing", start=start, listed=listed)
         time.sleep(5)
 
-    def submit_filler(self) -> None:
-        """Submits a short task. Together these ask for more than the fleet's power."""
+    def submit_fillers(self) -> None:
+        """Submits short tasks in one of the API's five ways. Together these ask for more than the fleet's power."""
+        tenant = self.random.choices([*TENANTS, CAPPED_TENANT], [5, 4, 1])[0]
+        requests = [self.build_filler() for _ in range(self.random.randint(1, 2) * self.load_factor)]
+        self.requests += [(tenant, request) for request in requests]
+        form = self.random.choice(["unary", "unary", "batch", "batch", "stream"])
+        if form == "stream":
+            self.grpc_client.submit_on_stream(tenant, requests, copy_count=self.random.randint(1, 3))
+        elif form == "batch":
+            self.choose_client().submit_batch(tenant, requests)
+        else:
+            for request in requests:
+                self.choose_client().call_once(tenant, "TaskService/SubmitTask", request)
+
+    def build_filler(self) -> Json:
         choose = self.random
-        power = min(1500, round(self.cell_count * 4 * choose.paretovariate(1.3)))
-        duration = choose.uniform(1, 8)
+        power = min(1500, round(min(self.cell_count, 40) * 5 * choose.paretovariate(1.3)))
+        duration = choose.uniform(1, 8) * self.load_factor
         spec: Json = {
             "powerWatts": power,
             "minPowerWatts": choose.choice([power, power // 2]),
+            "heatWatts": round(power * choose.choice([1, 1, 0.6, 1.2])),
             "duration": f"{duration:.3f}s",
-            "deadline": format_time(duration * choose.uniform(0.9, 2) + choose.choice([0, 4, 12])),
+            "deadline": format_time(duration * choose.uniform(0.5, 2) + choose.choice([3, 7, 15])),
             "priority": choose.choice(["PRIORITY_BATCH", "PRIORITY_STANDARD", "PRIORITY_CRITICAL"]),
             "platforms": choose.choice([[], [], choose.sample(self.platforms, 1), choose.sample(self.platforms, 2)]),
             "forbidSuspension": choose.random() < 0.2,
@@ -121,15 +167,15 @@ class Workload:
             "labels": {"job": "filler"},
             "synthetic": {},
         }
-        tenant, request = choose.choice(TENANTS), {"requestId": f"task-{next(self.request_numbers)}", "spec": spec}
-        self.recent_requests = [*self.recent_requests[-200:], (tenant, request)]
-        self.client.call_once(tenant, "TaskService/SubmitTask", request)
+        if choose.random() < 0.1:
+            spec["earliestStart"] = format_time(choose.uniform(0, 3))
+        return {"requestId": f"task-{next(self.request_numbers)}", "spec": spec}
 
     def race_request(self) -> None:
         """Repeats, contradicts, reads, cancels or answers a submission, which may still be in flight."""
-        if not self.recent_requests:
+        if not self.requests:
             return
-        tenant, request = self.random.choice(self.recent_requests[-self.random.choice([1, 10, 200]) :])
+        tenant, request = self.random.choice(self.requests[-self.random.choice([1, 10, 200, 100_000]) :])
         name = {"requestId": request["requestId"], "tenant": tenant}
         other_spec = {
             **request["spec"],
@@ -145,7 +191,7 @@ class Workload:
         ]
         is_large = request["spec"]["powerWatts"] > APPROVAL_THRESHOLD_WATTS
         for caller, method, body in self.random.choices(calls, [4, 2, 6, 1, 20 if is_large else 0.5], k=2):
-            self.client.call_once(caller, f"TaskService/{method}", body)
+            self.choose_client().call_once(caller, f"TaskService/{method}", body)
 
     def upload_input(self, tenant: str, name: str) -> str:
         content = self.random.randbytes(300_000)

@@ -1,0 +1,214 @@
+"""The promises about limits, forecasts, quotas and what a reservation grants."""
+
+import bisect
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import groupby, pairwise
+from typing import NamedTuple
+
+from api import Json
+from history import (
+    CAPPED_POWER_WATTS,
+    CAPPED_TENANT,
+    GRACE_SECONDS,
+    NOMINAL_POWER_WATTS,
+    History,
+    Key,
+    Violations,
+    get_key,
+    get_number,
+    get_platform,
+    parse_time,
+)
+
+RESOURCES = ("power", "heat")
+WATT_TOLERANCE = 0.001
+# The leaders' clocks of two shards may differ by this much.
+CLOCK_TOLERANCE_SECONDS = 0.5
+
+
+def list_reservations(task: Json) -> list[tuple[str, list[Json]]]:
+    move = task.get("move", {})
+    return [
+        (task.get("cell", ""), task.get("reservation", [])),
+        (move.get("targetCell", ""), move.get("reservation", [])),
+    ]
+
+
+def get_limit_at(cell: Json, resource: str, time: float) -> float:
+    steps = cell["timeline"]
+    index = bisect.bisect_right(steps, time, key=lambda step: parse_time(step["start"]))
+    return float(steps[max(0, index - 1)].get(f"{resource}LimitWatts", 0))
+
+
+def find_excesses(cell: Json, segments: list[Json], resource: str, now: float) -> Iterator[str]:
+    """Sweeps over the times from now on at which a reservation or a limit of cell changes."""
+    changes = [(max(now, parse_time(step["start"])), 0.0) for step in cell["timeline"]]
+    for segment in segments:
+        watts = segment.get(f"{resource}Watts", 0)
+        changes += [(max(now, parse_time(segment["start"])), watts), (max(now, parse_time(segment["end"])), -watts)]
+    reserved = 0.0
+    for time, simultaneous in groupby(sorted(changes), key=lambda change: change[0]):
+        reserved += sum(watts for _, watts in simultaneous)
+        if reserved > WATT_TOLERANCE:
+            budget = get_limit_at(cell, resource, time) - cell[f"safety{resource.title()}Watts"]
+            if reserved > budget + WATT_TOLERANCE:
+                yield f"{reserved} W of {resource} after {time - now:.3f} s, of {budget} W"
+
+
+def check_committed_budgets(history: History) -> Violations:
+    """P2: after each commit, the reservations of each cell that it touched fit its limits, now and in the forecast."""
+    cells: dict[str, Json] = {}
+    tasks: dict[Key, Json] = {}
+    reservations: dict[str, dict[Key, list[Json]]] = defaultdict(dict)
+    for commit in history.commits[0]:
+        touched = {cell["name"] for cell in commit.get("cells", [])}
+        cells |= {cell["name"]: cell for cell in commit.get("cells", [])}
+        for task in commit.get("tasks", []):
+            for name, _ in list_reservations(tasks.get(get_key(task), {})):
+                reservations[name].pop(get_key(task), None)
+            tasks[get_key(task)] = task
+            for name, segments in list_reservations(task):
+                if segments:
+                    reservations[name].setdefault(get_key(task), []).extend(segments)
+                    touched.add(name)
+        for name in touched & cells.keys():
+            segments = [segment for profile in reservations[name].values() for segment in profile]
+            for resource in RESOURCES:
+                for excess in find_excesses(cells[name], segments, resource, parse_time(commit["time"])):
+                    yield f"{name}: commit {commit['sequence']} reserves {excess}"
+
+
+def check_forecasts(history: History) -> Violations:
+    """P2: a forecast that had 5 s of notice is in each cell's timeline before the change starts, outside an outage."""
+    for forecast in history.events["forecast"]:
+        if history.is_in_outage(forecast["start"]):
+            continue
+        earlier = [commit for commit in history.commits[0] if parse_time(commit["time"]) < forecast["start"] - 0.5]
+        cells = {cell["name"]: cell for commit in earlier for cell in commit.get("cells", [])}
+        for platform in set(forecast["platforms"]) - {cell["platform"] for cell in cells.values()}:
+            yield f"{platform}: no cell changed before {forecast['start']}"
+        for cell in (cell for cell in cells.values() if cell["platform"] in forecast["platforms"]):
+            limit = get_limit_at(cell, "power", forecast["end"] + 0.01)
+            if limit > NOMINAL_POWER_WATTS * forecast["factor"] + WATT_TOLERANCE:
+                yield f"{cell['name']}: the timeline has {limit} W at {forecast['end']}, factor={forecast['factor']}"
+
+
+class Reading(NamedTuple):
+    """A meter's sample of one resource, in watts. It holds from start until end."""
+
+    start: float
+    end: float
+    limit: float
+    load: float
+
+
+class Meters:
+    """The true limits and loads, from the simulator's samples and the injected changes."""
+
+    def __init__(self, history: History) -> None:
+        self._limit_events = history.events["limit"]
+        self.readings: dict[tuple[str, str], list[Reading]] = defaultdict(list)
+        current: dict[str, Json] = {}
+        for event in history.events["meters"]:
+            for sample in event["samples"]:
+                if sample["cell"] in current:
+                    self._add_readings(current[sample["cell"]], get_sample_time(sample))
+                current[sample["cell"]] = sample
+            if not event["samples"]:  # The stream has ended.
+                self._end_samples(current)
+        self._end_samples(current)
+
+    def _end_samples(self, current: dict[str, Json]) -> None:
+        end = max(map(get_sample_time, current.values()), default=0)
+        while current:
+            self._add_readings(current.popitem()[1], end)
+
+    def _add_readings(self, sample: Json, end: float) -> None:
+        for resource in RESOURCES:
+            limit, load = (get_number(sample, f"{resource}{field}Milliwatts") / 1000 for field in ("Limit", ""))
+            self.readings[sample["cell"], resource].append(Reading(get_sample_time(sample), end, limit, load))
+
+    def get_highest_limit(self, cell: str, resource: str, start: float, end: float) -> float:
+        """Returns the highest true limit from 5 s before start until end, or infinity if it is unknown."""
+        start -= GRACE_SECONDS
+        readings = self.readings.get((cell, resource), [])
+        first, last = (bisect.bisect_right(readings, time, key=lambda reading: reading.start) for time in (start, end))
+        window = readings[max(0, first - 1) : last]
+        is_covered = first > 0 and window[-1].end >= end and all(a.end == b.start for a, b in pairwise(window))
+        limit = max(reading.limit for reading in window) if is_covered else float("inf")
+        if resource == "heat":
+            return limit
+        changes = [event for event in self._limit_events if get_platform(cell) in event["platforms"]]
+        factors = [1, *(change["factor"] for change in changes if change["start"] <= start)][-1:]
+        factors += [change["factor"] for change in changes if start < change["start"] <= end]
+        return float(min(limit, NOMINAL_POWER_WATTS * max(factors)))
+
+
+def get_sample_time(sample: Json) -> float:
+    return get_number(sample, "timeUnixNanos") / 1e9
+
+
+def check_metered_loads(history: History) -> Violations:
+    """P2: metered draw and heat never exceed the highest limit of the last 5 s. Nothing is an excuse."""
+    meters = Meters(history)
+    if not meters.readings:
+        yield "no meter was read"
+    for (cell, resource), readings in meters.readings.items():
+        for reading in readings:
+            if reading.load > reading.limit:
+                limit = meters.get_highest_limit(cell, resource, reading.end, reading.end)
+                if reading.load > limit + WATT_TOLERANCE:
+                    yield f"{cell}: {reading.load} W of {resource} at {reading.end:.3f}, of {limit} W"
+
+
+def check_limit_cuts(history: History) -> Violations:
+    """P2: a cell's totals fit the ledger's limits and, outside an outage, the highest true ones of the last 5 s."""
+    meters = Meters(history)
+    for call in history.list_method_calls("FleetService/ListCells"):
+        for cell in call["response"].get("cells", []):
+            for resource in RESOURCES:
+                reserved, limit = cell.get(f"reserved{resource.title()}Watts", 0), cell.get(f"{resource}LimitWatts", 0)
+                if not history.is_in_outage(call["start"]):
+                    limit = min(limit, meters.get_highest_limit(cell["name"], resource, call["start"], call["time"]))
+                if reserved > limit + WATT_TOLERANCE:
+                    yield f"{cell['name']}: {reserved} W of {resource} reserved at {call['start']}, of {limit} W"
+
+
+def check_quotas(history: History) -> Violations:
+    """The tasks of a tenant that hold a reservation fit its quota of running power, over all shards."""
+    commits = sorted(history.commits[0], key=lambda commit: parse_time(commit["time"]))
+    tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
+    powers: dict[Key, float] = {}
+    excess_start = None
+    for commit in commits:
+        for task in (task for task in commit.get("tasks", []) if task["tenant"] == CAPPED_TENANT):
+            powers.pop(get_key(task), None)
+            if "reservation" in task:
+                powers[get_key(task)] = task["spec"]["powerWatts"]
+        total, time = sum(powers.values()), parse_time(commit["time"])
+        excess_start = (excess_start or time) if total > CAPPED_POWER_WATTS else None
+        if excess_start and time >= excess_start + tolerance:
+            yield f"{CAPPED_TENANT} holds {total} W from {excess_start}, of {CAPPED_POWER_WATTS} W"
+
+
+def check_grants(history: History) -> Violations:
+    """A job runs on its platforms, from its earliest start, within its bounds on power, and for its duration."""
+    for key, revisions in history.revisions.items():
+        spec, last = revisions[0]["spec"], revisions[-1]
+        lowest, highest = spec.get("minPowerWatts", spec["powerWatts"]), spec["powerWatts"]
+        for task in revisions:
+            if "reservation" in task and "platforms" in spec and get_platform(task["cell"]) not in spec["platforms"]:
+                yield f"{key}: revision {task['revision']} is on {task['cell']}"
+            for segment in task.get("reservation", []):
+                if not lowest <= segment.get("powerWatts", lowest) <= highest:
+                    yield f"{key}: revision {task['revision']} reserves {segment['powerWatts']} W"
+        if "startedAt" not in last:
+            continue
+        start = parse_time(last["startedAt"])
+        if "earliestStart" in spec and start < parse_time(spec["earliestStart"]):
+            yield f"{key} started at {last['startedAt']}, before {spec['earliestStart']}"
+        if last["state"] == "TASK_STATE_SUCCEEDED" and "synthetic" in spec:
+            run_time = parse_time(last["finishedAt"]) - start
+            if run_time < float(spec["duration"].removesuffix("s")) - CLOCK_TOLERANCE_SECONDS:
+                yield f"{key} succeeded after {run_time:.3f} s of {spec['duration']}"

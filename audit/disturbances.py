@@ -1,0 +1,91 @@
+"""Disturbances that need only the API: changes of limits, forecasts, drains, failing cells and floods."""
+
+import contextlib
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from api import OPERATOR, CallError, Json
+from history import FLOODING_TENANT, GRACE_SECONDS, parse_time
+from workload import Workload
+
+FLOOD_SECONDS = 8
+FLOOD_STREAM_COUNT = 8
+MAX_BATCH_SIZE = 4096
+NOTICE_SECONDS = GRACE_SECONDS + 2
+
+
+def list_fault_names(player: type) -> list[str]:
+    return [name.removeprefix("inject_") for name in dir(player) if name.startswith("inject_")]
+
+
+class Disturber:
+    """Each method named inject_* ends with the nominal limits and every cell in service."""
+
+    def __init__(self, workload: Workload, seed: int) -> None:
+        self.workload, self.client, self.random = workload, workload.client, random.Random(seed)
+        self.platforms = workload.platforms
+
+    def change_limit(self, platforms: list[str], change: Json) -> float:
+        """Returns the time at which the change starts."""
+        request = {"targets": platforms, **change}
+        return parse_time(self.client.call_with_retries(OPERATOR, "SimulatorService/InjectLimit", request)["startTime"])
+
+    def set_limit(self, platforms: list[str], factor: float) -> None:
+        start = self.change_limit(platforms, {"powerFactor": factor, "heatFactor": 1})
+        self.client.recorder.record_event("limit", start=start, platforms=platforms, factor=factor)
+
+    def play_forecast(self, announced_factor: float, true_factor: float, ramp_seconds: int) -> None:
+        platforms = self.random.sample(self.platforms, (len(self.platforms) + 1) // 2)
+        change = {"powerFactor": true_factor, "forecastPowerFactor": announced_factor}
+        start = self.change_limit(platforms, change | {"notice": f"{NOTICE_SECONDS}s", "ramp": f"{ramp_seconds}s"})
+        end = start + ramp_seconds
+        self.client.recorder.record_event(
+            "forecast", start=start, end=end, platforms=platforms, factor=announced_factor
+        )
+        self.client.recorder.record_event("limit", start=end, platforms=platforms, factor=true_factor)
+        time.sleep(NOTICE_SECONDS + ramp_seconds + GRACE_SECONDS + 1)
+        self.set_limit(platforms, 1)
+
+    def inject_forecast_ramp(self) -> None:
+        self.play_forecast(0.5, 0.5, ramp_seconds=3)
+
+    def inject_wrong_forecast(self) -> None:
+        self.play_forecast(0.8, 0.35, ramp_seconds=0)
+
+    def inject_heat_ramp(self) -> None:
+        self.change_limit(self.platforms, {"heatFactor": 0.4, "ramp": "4s"})
+        time.sleep(4 + GRACE_SECONDS + 1)
+        self.set_limit(self.platforms, 1)
+
+    def inject_degrade_cell(self) -> None:
+        cell = self.random.choice(self.workload.cells)
+        for is_degraded in (True, False):
+            request = {"cell": cell, "degraded": is_degraded}
+            self.client.call_with_retries(OPERATOR, "SimulatorService/InjectHealth", request)
+            time.sleep(3)
+
+    def inject_abort_drains(self) -> None:
+        for name in self.random.choices(self.workload.cells, k=20):
+            self.client.call_with_retries(OPERATOR, "FleetService/DrainCell", {"cell": name})
+            time.sleep(self.random.uniform(0, 0.3))
+            self.client.call_with_retries(OPERATOR, "FleetService/RestoreCell", {"cell": name})
+
+    def inject_flood(self) -> None:
+        """One tenant fills the queues with copies of its requests, without backoff, while every limit is cut."""
+        start = time.time()
+
+        def send_copies() -> None:
+            while time.time() < start + FLOOD_SECONDS:
+                requests = [self.workload.build_filler() for _ in range(4)]
+                with contextlib.suppress(CallError):
+                    self.workload.grpc_client.submit_on_stream(FLOODING_TENANT, requests, MAX_BATCH_SIZE)
+
+        with ThreadPoolExecutor(FLOOD_STREAM_COUNT) as pool:
+            senders = [pool.submit(send_copies) for _ in range(FLOOD_STREAM_COUNT)]
+            time.sleep(1)
+            self.set_limit(self.platforms, 0.6)
+            for sender in senders:
+                sender.result()
+        self.client.recorder.record_event("flood", start=start)
+        self.set_limit(self.platforms, 1)

@@ -1,0 +1,84 @@
+"""The promises about checkpoints, outputs and results."""
+
+import hashlib
+import json
+from itertools import pairwise
+
+from api import Json
+from history import History, Key, Violations, get_number, get_platform
+
+
+def compute_digest(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
+def get_checkpoint_version(task: Json) -> tuple[int, int]:
+    checkpoint = task.get("checkpoint", {})
+    return get_number(checkpoint, "epoch"), get_number(checkpoint, "sequence")
+
+
+def check_epochs(history: History) -> Violations:
+    """P3: a checkpoint is newer than the last, comes from the current epoch, and has three copies on two platforms."""
+    for key, revisions in history.revisions.items():
+        for old, new in pairwise(revisions):
+            version = get_checkpoint_version(new)
+            if get_number(new, "epoch") < get_number(old, "epoch") or version < get_checkpoint_version(old):
+                yield f"{key}: revision {new['revision']} has an older epoch or checkpoint"
+            if version == get_checkpoint_version(old):
+                continue
+            if version[0] != get_number(old, "epoch"):
+                yield f"{key}: checkpoint {version} committed in epoch {old.get('epoch')}"
+            holders = set(new["checkpoint"].get("holders", []))
+            platforms = set(map(get_platform, holders))
+            if get_number(new["spec"], "stateBytes") and (len(holders) < 3 or len(platforms) < 2):
+                yield f"{key}: checkpoint {version} has the holders {sorted(holders)}"
+
+
+def get_final_outputs(history: History) -> dict[Key, dict[str, str]]:
+    return {tuple(event["key"]): event["outputs"] for event in history.events["results"] if event["is_final"]}
+
+
+def check_output_durability(history: History) -> Violations:
+    """P3: every output that a client read, or that a job was told had committed, is there unchanged at the end."""
+    final_outputs = get_final_outputs(history)
+    for key, task in history.final_tasks.items():
+        expected_count = get_number(task.get("checkpoint", {}), "outputCount")
+        if len(final_outputs.get(key, {})) != expected_count:
+            yield f"{key}: {len(final_outputs.get(key, {}))} of {expected_count} outputs are readable"
+    for event in history.events["results"]:
+        digests = {name: compute_digest(text) for name, text in final_outputs.get(tuple(event["key"]), {}).items()}
+        promised = [(name, compute_digest(text)) for name, text in event["outputs"].items()]
+        promised += [tuple(line.split()[1:]) for line in event["log"].split("\n")[:-1] if line.startswith("committed ")]
+        for name, digest in promised:
+            if digests.get(name) != digest:
+                yield f"{event['key']}: output {name} was lost or changed"
+
+
+def is_chain_intact(texts: list[str]) -> bool:
+    """Checks the outputs of chain.sh or of a synthetic job. The latter's digests are BLAKE3, which hashlib lacks."""
+    links = [json.loads(text) for text in texts]
+    for (text, old), (_, new) in pairwise(zip(texts, links, strict=True)):
+        if "before" in new and (new["previous"], new["before"]) != (compute_digest(text), old["after"]):
+            return False
+        if new["epoch"] < old["epoch"] or new.get("work_done_microjoules", 0) < old.get("work_done_microjoules", 0):
+            return False
+    return [link["index"] for link in links] == list(range(len(links)))
+
+
+def check_job_results(history: History) -> Violations:
+    """P3: outputs form one unbroken chain, and a job that succeeded has its whole, correct result."""
+    final_outputs = get_final_outputs(history)
+    for key, task in history.final_tasks.items():
+        outputs, labels = final_outputs.get(key, {}), task["spec"]["labels"]
+        step_count = get_number(task["spec"].get("exec", {}).get("env", {}), "STEP_COUNT")
+        has_succeeded = task["state"] == "TASK_STATE_SUCCEEDED"
+        if labels["job"] == "fold":
+            expected = labels["input"]
+            for _ in range(step_count):
+                expected = compute_digest(expected)
+            if outputs != ({"result": expected} if has_succeeded else {}):
+                yield f"{key}: the outputs are {outputs}, expected result={expected}"
+        elif not is_chain_intact([outputs[name] for name in sorted(outputs)]):
+            yield f"{key}: the chain of outputs is broken"
+        elif has_succeeded and step_count not in (0, len(outputs)):
+            yield f"{key}: succeeded with {len(outputs)} of {step_count} outputs"

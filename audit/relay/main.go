@@ -1,0 +1,161 @@
+// Command relay lets the audit call a cluster through the Go client, and so over gRPC.
+//
+//	relay cluster.json
+//
+// It reads one call from each line of standard input, and runs the calls
+// concurrently. For each it writes a line for every response, and then one with
+// the status code. It exits at the end of its input.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"log"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+)
+
+const callTimeout = 15 * time.Second
+
+type call struct {
+	ID    int    `json:"id"`
+	Token string `json:"token"`
+	// Method has the form "TaskService/GetTask".
+	Method  string          `json:"method"`
+	Request json.RawMessage `json:"request"`
+	// CopyCount is the number of times that SubmitTasks sends each request.
+	CopyCount int `json:"copy_count"`
+}
+
+// reply holds a response, or else the end of the call.
+type reply struct {
+	ID       int             `json:"id"`
+	Response json.RawMessage `json:"response,omitempty"`
+	Code     uint32          `json:"code"`
+	Message  string          `json:"message"`
+}
+
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: relay CONFIG_FILE")
+	}
+	config, err := client.LoadConfig(os.Args[1])
+	exitOnError(err)
+	cluster, err := client.New(config, client.Options{})
+	exitOnError(err)
+	var outputMutex sync.Mutex
+	writeReply := func(message reply) {
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		exitOnError(json.NewEncoder(os.Stdout).Encode(message))
+	}
+	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
+		var next call
+		exitOnError(decoder.Decode(&next))
+		go func() {
+			result := status.Convert(runCall(cluster.WithToken(next.Token), next, func(response proto.Message) {
+				encoded, err := protojson.Marshal(response)
+				exitOnError(err)
+				writeReply(reply{ID: next.ID, Response: encoded})
+			}))
+			writeReply(reply{ID: next.ID, Code: uint32(result.Code()), Message: result.Message()})
+		}()
+	}
+}
+
+func exitOnError(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// runCall uses Watch for WatchTasks, SubmitMany for SubmitTaskBatch, a stream for SubmitTasks, and Invoke for the rest.
+func runCall(cluster *client.Client, next call, deliver func(proto.Message)) error {
+	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("umbra.v1." + strings.ReplaceAll(next.Method, "/", ".")))
+	exitOnError(err)
+	method := descriptor.(protoreflect.MethodDescriptor)
+	request, response := newMessage(method.Input()), newMessage(method.Output())
+	exitOnError(protojson.Unmarshal(next.Request, request))
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	switch method.Name() {
+	case "WatchTasks":
+		for watched, err := range cluster.Watch(context.Background(), request.(*umbrav1.WatchTasksRequest)) {
+			if err != nil {
+				return err
+			}
+			deliver(watched)
+		}
+	case "SubmitTaskBatch":
+		response = submitMany(ctx, cluster, request.(*umbrav1.SubmitTasksRequest).Requests)
+	case "SubmitTasks":
+		response, err = submitOnStream(ctx, cluster, request.(*umbrav1.SubmitTasksRequest).Requests, next.CopyCount)
+	default:
+		err = cluster.Invoke(ctx, "/umbra.v1."+next.Method, request, response)
+	}
+	if err == nil {
+		deliver(response)
+	}
+	return err
+}
+
+func newMessage(descriptor protoreflect.MessageDescriptor) proto.Message {
+	messageType, err := protoregistry.GlobalTypes.FindMessageByName(descriptor.FullName())
+	exitOnError(err)
+	return messageType.New().Interface()
+}
+
+func submitMany(ctx context.Context, cluster *client.Client, requests []*umbrav1.SubmitTaskRequest) *umbrav1.SubmitTasksResponse {
+	// Each unanswered request has the error as its result.
+	results, _ := cluster.SubmitMany(ctx, requests)
+	response := &umbrav1.SubmitTasksResponse{}
+	for _, result := range results {
+		failure := status.Convert(result.Err)
+		response.Results = append(response.Results, &umbrav1.SubmitResult{Task: result.Task, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
+	}
+	return response
+}
+
+// submitOnStream pipelines one batch of copyCount copies for each request. A
+// request's result is the first task among its copies, or else the last error.
+func submitOnStream(ctx context.Context, cluster *client.Client, requests []*umbrav1.SubmitTaskRequest, copyCount int) (*umbrav1.SubmitTasksResponse, error) {
+	stream, err := cluster.Tasks.SubmitTasks(ctx)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		// Recv reports the status of a stream that refuses a message.
+		for _, request := range requests {
+			_ = stream.Send(&umbrav1.SubmitTasksRequest{Requests: slices.Repeat([]*umbrav1.SubmitTaskRequest{request}, copyCount)})
+		}
+		_ = stream.CloseSend()
+	}()
+	response := &umbrav1.SubmitTasksResponse{}
+	for {
+		batch, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return response, nil
+		} else if err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(batch.Results, func(result *umbrav1.SubmitResult) bool { return result.Task != nil })
+		if index < 0 {
+			index = len(batch.Results) - 1
+		}
+		response.Results = append(response.Results, batch.Results[index])
+	}
+}

@@ -1,0 +1,252 @@
+"""The promises about decisions and calls, as functions that yield a message for each violation in a history."""
+
+from collections import Counter, defaultdict
+from itertools import compress
+
+from api import RETRYABLE_CODES, Json
+from history import (
+    APPROVAL_THRESHOLD_WATTS,
+    FLOODING_TENANT,
+    History,
+    Key,
+    Violations,
+    get_key,
+    get_number,
+    is_finished,
+    parse_time,
+)
+
+# The fields that a revision fixes. The others follow the clock or the repair of copies.
+COMMITTED_FIELDS = ("cell", "epoch", "decision", "startedAt", "finishedAt", "exitCode", "failure", "move")
+# The second is for an ID that an unfinished submission has tied to a shard that cannot run the new spec.
+CONFLICT_CODES = {"already_exists", "failed_precondition"}
+EXPECTED_CODES = {
+    "TaskService/SubmitTask": CONFLICT_CODES,
+    "TaskService/GetTask": {"not_found"},
+    "TaskService/CancelTask": {"not_found"},
+    "TaskService/ApproveTask": {"not_found", "failed_precondition"},
+}
+OVERLOAD_RECOVERY_SECONDS = 10
+
+
+def check_decisions(history: History) -> Violations:
+    """P1: versions count from 1, have a reason, and have one content wherever they were seen."""
+    for event in history.events["final_task"]:
+        key, decisions = get_key(event["task"]), event["decisions"]
+        for version, decision in enumerate(decisions, 1):
+            if (
+                get_number(decision, "version") != version
+                or "outcome" not in decision
+                or "code" not in decision["reason"]
+            ):
+                yield f"{key}: decision {version} is {decision}"
+        for task in history.list_seen_tasks(key):
+            if task.get("decision") not in decisions:
+                yield f"{key}: revision {task['revision']} has a decision that is not listed: {task.get('decision')}"
+
+
+def check_durability(history: History) -> Violations:
+    """P1: every task that was seen is listed once at the end."""
+    counts = Counter(get_key(event["task"]) for event in history.events["final_task"])
+    for key in history.observations:
+        if history.list_seen_tasks(key) and counts[key] != 1:
+            yield f"{key} is listed {counts[key]} times"
+
+
+def check_agreement(history: History) -> Violations:
+    """P5: a revision has one content, whichever server returned it."""
+    for key in history.observations:
+        first_seen: dict[str, Json] = {}
+        for task in history.list_seen_tasks(key):
+            other = first_seen.setdefault(task["revision"], task)
+            # A batch's result has no spec.
+            compared = [*COMMITTED_FIELDS, "spec"] if "spec" in task and "spec" in other else COMMITTED_FIELDS
+            fields = [field for field in compared if task.get(field) != other.get(field)]
+            if fields or (is_finished(task) and task["state"] != other["state"]):
+                yield f"{key}: revision {task['revision']} differs in {fields or 'state'}"
+
+
+def check_real_time_order(history: History) -> Violations:
+    """P1: a call never returns an older revision than one that any client saw before the call began."""
+    for key, observations in history.observations.items():
+        revisions = [get_number(observation.task or {}, "revision") for observation in observations]
+        for later, later_revision in zip(observations, revisions, strict=True):
+            if later.start is None:
+                continue
+            seen = [revision for o, revision in zip(observations, revisions, strict=True) if o.end < later.start]
+            if max(seen, default=0) > later_revision:
+                yield f"{key}: a call at {later.start} returned revision {later_revision} after {max(seen)}"
+
+
+def check_listings(history: History) -> Violations:
+    """A listing has each task that was seen before it began, once, and not at an older revision."""
+    for event in history.events["listing"]:
+        listed = {(tenant, request_id): revision for tenant, request_id, revision in event["listed"]}
+        if len(listed) != len(event["listed"]):
+            yield f"the listing at {event['start']} repeats a task"
+        for key, observations in history.observations.items():
+            seen = max(
+                (get_number(o.task, "revision") for o in observations if o.task and o.end < event["start"]), default=0
+            )
+            if listed.get(key, 0) < seen:
+                yield f"{key}: the listing at {event['start']} has revision {listed.get(key)} after {seen}"
+
+
+def check_idempotency(history: History) -> Violations:
+    """A submission succeeds exactly if its spec is the task's, and conflicts only with a task that exists."""
+    for key, calls in history.calls.items():
+        conflict_time = min((call["time"] for call in calls if call["code"] == "already_exists"), default=float("inf"))
+        if any(call["code"] == "not_found" and call["start"] > conflict_time for call in calls):
+            yield f"{key} was not_found after already_exists"
+        if any(get_key(call["response"]["task"]) != key for call in calls if "task" in call["response"]):
+            yield f"{key}: a call returned another task"
+    for key, task in history.final_tasks.items():
+        for call in history.list_calls(key, "SubmitTask"):
+            is_same = call["request"]["spec"]["labels"] == task["spec"]["labels"]
+            if call["code"] in (CONFLICT_CODES if is_same else {"ok"}):
+                yield f"{key}: a submission with is_same_spec={is_same} got {call['code']}"
+
+
+def check_watches(history: History) -> Violations:
+    """Each watcher gets every revision once and in order, up to the final one."""
+    for watcher, commits in history.commits.items():
+        last_revisions: dict[Key, int] = defaultdict(int)
+        for task in (task for commit in commits for task in commit.get("tasks", [])):
+            key, revision = get_key(task), get_number(task, "revision")
+            if revision != last_revisions[key] + 1:
+                yield f"{key}: watcher {watcher} got revision {revision} after {last_revisions[key]}"
+            last_revisions[key] = revision
+        for key, task in history.final_tasks.items():
+            if is_finished(task) and last_revisions[key] != get_number(task, "revision"):
+                yield f"{key}: watcher {watcher} ended at revision {last_revisions[key]} of {task['revision']}"
+
+
+def check_watcher_agreement(history: History) -> Violations:
+    """P5: every watcher gets the same commits of a shard, in the order of their sequences."""
+    first_seen: dict[tuple[int, int], Json] = {}
+    for watcher, commits in history.commits.items():
+        last_sequences: dict[int, int] = defaultdict(int)
+        for commit in commits:
+            shard, sequence = get_number(commit, "shard"), get_number(commit, "sequence")
+            if sequence <= last_sequences[shard] or first_seen.setdefault((shard, sequence), commit) != commit:
+                yield f"watcher {watcher} got commit {sequence} of shard {shard} out of order, or with other content"
+            last_sequences[shard] = sequence
+
+
+def check_operator_writes(history: History) -> Violations:
+    """A write that succeeded is read until a later one replaces it, and never takes effect again after that."""
+    writes = {
+        call["request"]["quota"]["liveTasks"]: call
+        for call in history.list_method_calls("TenantService/SetQuota")
+        if call["code"] == "ok" and "liveTasks" in call["request"]["quota"]
+    }
+    for read in history.list_method_calls("TenantService/GetTenant"):
+        value = get_number(read["response"].get("quota", {}), "liveTasks")
+        newest = max((written for written, call in writes.items() if call["time"] < read["start"]), default=0)
+        # The writer counts up, one call at a time. A write that failed may take effect at any later time.
+        if value in writes and value < newest:
+            yield f"a read at {read['start']} returned write {value} after write {newest}"
+
+
+def check_lifecycle(history: History) -> Violations:
+    """A finished task never changes, and an acknowledged cancellation leaves the task finished."""
+    for key, revisions in history.revisions.items():
+        if any(is_finished(task) for task in revisions[:-1]) or (
+            is_finished(revisions[-1]) and "reservation" in revisions[-1]
+        ):
+            yield f"{key} changed or held a reservation after it finished"
+        cancellations = history.list_calls(key, "CancelTask")
+        if revisions[-1]["state"] == "TASK_STATE_CANCELLED" and not cancellations:
+            yield f"{key} was cancelled without a call"
+        if any(call["code"] == "ok" and not is_finished(call["response"]["task"]) for call in cancellations):
+            yield f"{key} was unfinished after its cancellation"
+
+
+def check_approvals(history: History) -> Violations:
+    """A large task starts only after an approval, and never if a denial was acknowledged."""
+    for key, task in history.final_tasks.items():
+        if task["spec"]["powerWatts"] <= APPROVAL_THRESHOLD_WATTS or "startedAt" not in task:
+            continue
+        answers = [(call["request"]["approved"], call["code"]) for call in history.list_calls(key, "ApproveTask")]
+        if (False, "ok") in answers or not any(
+            is_approval and code in {"ok", *RETRYABLE_CODES} for is_approval, code in answers
+        ):
+            yield f"{key} started after the answers {answers}"
+
+
+def check_deadlines(history: History) -> Violations:
+    """P4: no deferral or request for approval stands at the deadline, outside an outage."""
+    for event in history.events["final_task"]:
+        task, decisions = event["task"], event["decisions"]
+        deadline = parse_time(task["spec"]["deadline"])
+        ends = [decision["decidedAt"] for decision in decisions[1:]] + [task.get("finishedAt", "9999-01-01T00:00:00Z")]
+        for decision, end in zip(decisions, map(parse_time, ends), strict=True):
+            is_waiting = decision["outcome"] in ("OUTCOME_DEFERRED", "OUTCOME_NEEDS_APPROVAL")
+            if is_waiting and end > deadline and not history.is_in_outage(end):
+                yield f"{get_key(task)}: decision {decision['version']} stood {end - deadline:.3f} s past the deadline"
+
+
+def check_completion(history: History) -> Violations:
+    """Once the faults end, every task finishes and every canary succeeds. No job fails for Umbra's faults."""
+    for key, task in history.final_tasks.items():
+        is_canary = task["spec"]["labels"]["job"] != "filler"
+        if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or task.get("exitCode"):
+            yield f"{key} is {task['state']}: {task.get('failure') or task['decision']['reason']}"
+
+
+def check_accounting(history: History) -> Violations:
+    """At the end, every reservation is released, and usage counts each task once."""
+    for event in history.events["final_fleet"]:
+        for cell in event["cells"]:
+            if cell.get("jobCount") or cell.get("moveCount") or cell["reservedPowerWatts"] != cell["safetyPowerWatts"]:
+                yield f"{cell['name']} is not idle: {cell}"
+        counts = Counter((task["tenant"], task["state"]) for task in history.final_tasks.values())
+        for usage in event["usage"]:
+            for state in ("succeeded", "failed", "cancelled", "rejected"):
+                actual = get_number(usage, f"{state}Tasks")
+                expected = counts[usage["tenant"], f"TASK_STATE_{state.upper()}"]
+                if actual != expected:
+                    yield f"{usage['tenant']}: usage has {actual} {state} tasks, expected {expected}"
+
+
+def check_overload(history: History) -> Violations:
+    """A flood leaves other tenants 90% of their answers, and has no effect 10 s after its end."""
+    submissions = history.list_method_calls("TaskService/SubmitTask")
+    refused = [call for call in submissions if call["code"] == "resource_exhausted"]
+    floods = history.events["flood"]
+    for flood in floods:
+        is_during = [flood["start"] <= call["start"] <= flood["time"] for call in submissions]
+        during = list(compress(submissions, is_during))
+        codes = [call["code"] for call in during if call["tenant"] != FLOODING_TENANT]
+        if codes.count("resource_exhausted") > len(codes) / 10:
+            yield f"the flood at {flood['start']} left other tenants with {dict(Counter(codes))}"
+    for call in refused:
+        is_excused = any(f["start"] <= call["time"] <= f["time"] + OVERLOAD_RECOVERY_SECONDS for f in floods)
+        if not is_excused and not history.is_in_outage(call["time"]):
+            yield f"a submission at {call['start']} was refused without a flood: {call['message']}"
+
+
+def check_access(history: History) -> Violations:
+    """Each server accepts exactly the valid tokens, and a tenant reads no task of another."""
+    for event in history.events["access"]:
+        if event["code"] != event["expected_code"]:
+            yield f"{event['endpoint']}: {event['case']} got {event['code']}, expected {event['expected_code']}"
+
+
+def check_errors(history: History) -> Violations:
+    """Every error is one that docs/api.md gives for its cause, and every operator's command succeeds."""
+    for event in history.events["call"] + history.events["stream_error"]:
+        if event["code"] not in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
+            yield f"{event['method']} at {event['time']}: {event['message']}"
+    for event in history.events["command"]:
+        if event["exit_code"] != 0:
+            yield f"{event['arguments']} exited with {event['exit_code']}: {event['stderr']}"
+
+
+def check_recovery(history: History) -> Violations:
+    """After each fault, every replica and cell returns to service without an operator, and no process crashes."""
+    for event in history.events["fault"]:
+        if not event["is_recovered"] or event["exited"]:
+            yield f"after {event['name']}: is_recovered={event['is_recovered']}, exited={event['exited']}"
+    if not history.events["final_fleet"]:
+        yield "the final state could not be read"
