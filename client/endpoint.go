@@ -19,6 +19,9 @@ const (
 	// LeaderTrailer is the response trailer in which a server that is not the
 	// leader of a one-shard cluster gives the leader's host:port.
 	LeaderTrailer = "umbra-leader"
+	// ForwardedTrailer is the same in a cluster of several shards, for the leader
+	// of the request's home shard. It means that TaskService/GetRoutes is worth a call.
+	ForwardedTrailer = "umbra-forwarded"
 	// quarantinePeriod is the time for which a failed endpoint is a last choice.
 	quarantinePeriod = 5 * time.Second
 	maxMessageBytes  = 64 << 20

@@ -19,13 +19,29 @@ func (c *Client) SetReplicas(ctx context.Context, shard uint32, servers []string
 	if _, err := c.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Shard: shard, Servers: servers}); err != nil {
 		return err
 	}
+	return c.waitForCluster(ctx, func(cluster *umbrav1.GetClusterResponse) bool {
+		return int(shard) < len(cluster.Shards) && hasVoters(cluster.Shards[shard], servers)
+	})
+}
+
+// RebalanceSlots divides the slots among the shards in proportion to their
+// platforms, and waits until every stored request ID is at its new home.
+func (c *Client) RebalanceSlots(ctx context.Context) (*umbrav1.RebalanceSlotsResponse, error) {
+	response, err := c.Cluster.RebalanceSlots(ctx, &umbrav1.RebalanceSlotsRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return response, c.waitForCluster(ctx, func(cluster *umbrav1.GetClusterResponse) bool {
+		return cluster.DirectoryRevision >= response.DirectoryRevision &&
+			!slices.ContainsFunc(cluster.Shards, func(shard *umbrav1.ShardStatus) bool { return shard.IncomingSlotCount > 0 })
+	})
+}
+
+func (c *Client) waitForCluster(ctx context.Context, condition func(*umbrav1.GetClusterResponse) bool) error {
 	for {
 		cluster, err := c.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
-		if err != nil {
+		if err != nil || condition(cluster) {
 			return err
-		}
-		if int(shard) < len(cluster.Shards) && hasVoters(cluster.Shards[shard], servers) {
-			return nil
 		}
 		select {
 		case <-time.After(membershipPollInterval):

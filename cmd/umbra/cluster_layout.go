@@ -55,6 +55,17 @@ func newAddShardCommand() *cobra.Command {
 	}
 }
 
+func newRebalanceCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "rebalance", Short: "Divide new requests among the shards in proportion to their platforms, and wait until that is done", Args: cobra.NoArgs,
+		Example: "  umbra cluster add-shard 1 d e f\n  umbra cluster add-platform p40 --shard 1\n  umbra cluster add-platform p41 --shard 1\n  umbra cluster rebalance",
+		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
+			response, err := cluster.RebalanceSlots(command.Context())
+			return printOutcome(command, response, err, "Moved %s.", formatCount(int(response.GetMovingSlotCount()), "slot"))
+		}),
+	}
+}
+
 func newRecoverCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "recover", Short: "Make a stopped server the only voter of a shard that has lost its quorum for good", Args: cobra.NoArgs,

@@ -40,7 +40,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		addSubcommands(newClusterCommand(),
 			newClusterStatusCommand(), newCheckRestartCommand(), newTransferLeadershipCommand(),
 			newClusterInitCommand(), newJoinTokenCommand(), newJoinCommand(), newRotateAuthorityCommand(), newRevokeNodeCommand(), newRescueTokenCommand(),
-			newSetReplicasCommand(), newRemoveServerCommand(), newAddShardCommand(), newRecoverCommand(),
+			newSetReplicasCommand(), newRemoveServerCommand(), newAddShardCommand(), newRebalanceCommand(), newRecoverCommand(),
 			newAddPlatformCommand(), newDrainPlatformCommand(), newRetirePlatformCommand(),
 			newPolicyCommand(), newAuditCommand(),
 			newAdmissionCommand("pause", "Start no new task; submissions wait, and started jobs continue", true),

@@ -4,9 +4,7 @@ package directory
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/x509"
-	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -26,8 +24,6 @@ const (
 	FormatVersion = 1
 	// FileName is the file of a server's credentials directory that holds its copy.
 	FileName = "directory.json"
-	// SlotCount is the size of the slot table.
-	SlotCount = 1024
 	// MaxShards is the largest number of shards.
 	MaxShards = 256
 	// maxPlatforms is ten times the largest supported fleet.
@@ -70,10 +66,6 @@ func (d Directory) Validate() error {
 	switch {
 	case d.FormatVersion != FormatVersion:
 		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
-	case len(d.Slots) != SlotCount:
-		return fmt.Errorf("slots has %d entries, expected %d", len(d.Slots), SlotCount)
-	case int(slices.Max(d.Slots)) >= len(d.Shards):
-		return fmt.Errorf("slots names shard %d, and there are %d shards", slices.Max(d.Slots), len(d.Shards))
 	case int(d.SigningAuthority) >= len(d.Authorities):
 		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
 	case len(d.Platforms) > maxPlatforms:
@@ -96,7 +88,7 @@ func (d Directory) Validate() error {
 			}
 		}
 	}
-	return nil
+	return d.validateSlots()
 }
 
 // Edit returns a mutable copy at the next revision.
@@ -136,22 +128,6 @@ func (d Directory) ListServerAddresses() []string {
 		addresses[index] = server.Address
 	}
 	return addresses
-}
-
-// FindHomeShard returns the shard that deduplicates the tenant's requestID.
-func (d Directory) FindHomeShard(tenant, requestID string) uint32 {
-	if len(d.Shards) == 1 {
-		return 0
-	}
-	return d.Slots[ComputeSlot(tenant, requestID)]
-}
-
-// ComputeSlot returns the slot of a task. The function is part of the stored
-// format: a change would send a retried request to another shard.
-func ComputeSlot(tenant, requestID string) int {
-	key := binary.AppendUvarint(make([]byte, 0, 128), uint64(len(tenant)))
-	digest := sha256.Sum256(append(append(key, tenant...), requestID...))
-	return int(binary.BigEndian.Uint32(digest[:]) % SlotCount)
 }
 
 // DeriveTokenKey returns the key that signs tokens.

@@ -8,13 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
 )
 
-// The expected slot is the first four bytes of `printf '\x0ckorin-surveymosaic-17' | sha256sum`, modulo SlotCount.
-func TestComputeSlotIsStable(t *testing.T) {
-	if actual, expected := ComputeSlot("korin-survey", "mosaic-17"), 0x9fd40291%SlotCount; actual != expected {
-		t.Errorf("slot = %d, expected %d", actual, expected)
-	}
-}
-
 func TestSelectReplicasBalancesReplicasAndLeaders(t *testing.T) {
 	for _, shape := range []struct{ serverCount, shardCount, replicaCount int }{{3, 9, 3}, {15, 15, 3}, {6, 12, 3}, {5, 10, 3}, {9, 18, 3}, {16, 16, 5}} {
 		layout := Directory{&directorypb.Directory{}}

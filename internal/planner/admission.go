@@ -32,6 +32,9 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		}
 		return &ledgerpb.Result{Task: existing}
 	}
+	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
+		return refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
+	}
 	if command.ForwardTo != nil {
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/shard"
+	"github.com/kobalt-orbital/umbra/internal/slot"
 )
 
 // maxDefaultReplicas is the replica count of a cluster that has at least so many servers.
@@ -177,8 +178,8 @@ func buildDirectory(options Options) (directory.Directory, error) {
 	for range shardCount {
 		initial.Shards = append(initial.Shards, &directorypb.Shard{Replicas: initial.SelectReplicas(replicaCount)})
 	}
-	for slot := range directory.SlotCount {
-		initial.Slots = append(initial.Slots, uint32(slot%shardCount))
+	for index := range slot.Count {
+		initial.Slots = append(initial.Slots, uint32(index%shardCount))
 	}
 	for _, platform := range options.Platforms {
 		if err := pki.ValidateName(platform); err != nil {

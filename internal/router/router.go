@@ -62,6 +62,12 @@ func New(config Config) *Router {
 	return r
 }
 
+// FindLeader returns the name of the server that probably leads the shard, or "".
+func (r *Router) FindLeader(shardID uint32) string {
+	leader, _ := r.getRoute(shardID).findLeader()
+	return leader
+}
+
 // Execute runs one command; see ExecuteBatch.
 func (r *Router) Execute(ctx context.Context, shardID uint32, command *ledgerpb.Command) (*ledgerpb.Result, error) {
 	results, err := r.ExecuteBatch(ctx, shardID, []*ledgerpb.Command{command})

@@ -49,6 +49,7 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.v1.TaskService/ListDecisions":   taskReaders,
 	"/umbra.v1.TaskService/ListTasks":       taskReaders,
 	"/umbra.v1.TaskService/WatchTasks":      taskReaders,
+	"/umbra.v1.TaskService/GetRoutes":       taskReaders,
 	"/umbra.v1.TaskService/ApproveTask":     roleApprover | roleOperator,
 	"/umbra.v1.ArtifactService/":            taskWriters,
 	"/umbra.v1.OutputService/":              taskWriters,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/slot"
 )
 
 // findArtifactShard returns the shard that stores an artifact. It cannot be the
@@ -24,7 +25,7 @@ func (s *Server) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey
 		})
 	}
 	if shards := s.loadView().ArtifactShards; len(shards) > 0 {
-		shard = shards[directory.ComputeSlot(key.Tenant, key.Name)%len(shards)]
+		shard = shards[slot.Compute(key.Tenant, key.Name)%len(shards)]
 	} else if isCreating && err == nil {
 		err = status.Error(codes.ResourceExhausted, "the cluster has no platform yet")
 	}

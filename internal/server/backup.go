@@ -42,11 +42,18 @@ func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc
 	output := bufio.NewWriterSize(messageWriter(func(data []byte) error {
 		return stream.Send(&umbrav1.CreateBackupResponse{Data: data})
 	}), backupMessageBytes)
-	err = backup.Write(output, s.loadView().Directory, func(shardID uint32, destination io.Writer) error {
+	current := s.loadView()
+	err = backup.Write(output, current.Directory, func(shardID uint32, destination io.Writer) error {
 		return s.copySnapshot(ctx, shardID, destination)
 	})
+	if err == nil {
+		_, err = s.readDirectory(ctx)
+	}
 	if err != nil {
 		return err
+	}
+	if s.loadView().SlotTableVersion != current.SlotTableVersion {
+		return status.Error(codes.Aborted, "the slots were rebalanced during the backup; create it again")
 	}
 	return output.Flush()
 }

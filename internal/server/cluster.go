@@ -23,7 +23,7 @@ import (
 // maxReplicas bounds the voters of a shard.
 const maxReplicas = 7
 
-// clusterService continues in platforms.go, enrollment.go and rotation.go.
+// clusterService continues in platforms.go, slots.go, enrollment.go and rotation.go.
 type clusterService struct {
 	umbrav1.UnimplementedClusterServiceServer
 	*Server
@@ -60,6 +60,11 @@ func (s *Server) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse 
 			!slices.ContainsFunc(shardStatus.Replicas, func(replica *umbrav1.ReplicaStatus) bool {
 				return replica.Learner || replica.Standing != consensus.StandingActive.String() || !slices.Contains(desired, replica.Server)
 			})
+	}
+	for index, home := range current.Slots {
+		if cluster.Shards[home].SlotCount++; current.GetSlotHomes(index).IsMoving() {
+			cluster.Shards[home].IncomingSlotCount++
+		}
 	}
 	for _, platform := range slices.Sorted(maps.Keys(current.Platforms)) {
 		owner := cluster.Shards[current.Platforms[platform]]

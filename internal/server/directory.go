@@ -86,8 +86,12 @@ func (s *Server) adoptDirectory(offered *directorypb.Directory) {
 
 // readSetting returns a setting of shard 0. One that does not exist has revision 0.
 func (s *Server) readSetting(ctx context.Context, key string) (*ledgerpb.Setting, error) {
-	settings, err := s.listSettings(ctx, key)
-	if len(settings) > 0 && settings[0].Key == key {
+	return s.readShardSetting(ctx, 0, key)
+}
+
+func (s *Server) readShardSetting(ctx context.Context, shard uint32, key string) (*ledgerpb.Setting, error) {
+	result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: key}})
+	if settings := result.GetSettings(); len(settings) > 0 && settings[0].Key == key {
 		return settings[0], nil
 	}
 	return &ledgerpb.Setting{Key: key}, err
@@ -99,17 +103,21 @@ func (s *Server) listSettings(ctx context.Context, prefix string) ([]*ledgerpb.S
 }
 
 // putSettings writes settings atomically. It fails with codes.Aborted if one is not at its Revision.
-func (s *Server) putSettings(ctx context.Context, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) error {
-	_, err := s.execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
+func (s *Server) putSettings(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) error {
+	_, err := s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
 	return err
 }
 
-// updateSetting replaces a setting with what edit makes of its value, retrying
-// after a conflict. edit must be idempotent, because a write that a failover
-// repeats conflicts with itself.
+// updateSetting replaces a setting of shard 0 with what edit makes of its value,
+// retrying after a conflict. edit must be idempotent, because a write that a
+// failover repeats conflicts with itself.
 func (s *Server) updateSetting(ctx context.Context, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
+	return s.updateShardSetting(ctx, 0, audit, key, edit)
+}
+
+func (s *Server) updateShardSetting(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
 	for {
-		setting, err := s.readSetting(ctx, key)
+		setting, err := s.readShardSetting(ctx, shard, key)
 		if err != nil {
 			return err
 		}
@@ -117,7 +125,7 @@ func (s *Server) updateSetting(ctx context.Context, audit *ledgerpb.AuditRecord,
 		if err != nil || slices.Equal(value, setting.Value) {
 			return err
 		}
-		if err := s.putSettings(ctx, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
+		if err := s.putSettings(ctx, shard, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
 			return err
 		}
 	}
@@ -183,7 +191,7 @@ func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 		if err != nil {
 			return err
 		}
-		err = s.putSettings(ctx, audit,
+		err = s.putSettings(ctx, 0, audit,
 			&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
 			&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, edited.Revision, 10), Revision: settingRevision})
 		if err == nil {

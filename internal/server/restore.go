@@ -43,6 +43,12 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, name s
 	if !current.DeriveTokenPublicKey().Equal(file.Directory().DeriveTokenPublicKey()) {
 		return nil, nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", config.CredentialsDirectory)
 	}
+	// Each request ID is on the shard that was its home at the time of the backup.
+	if restored := current.Edit(); restored.RestoreSlots(file.Directory()) {
+		if err := restored.Save(config.CredentialsDirectory); err != nil {
+			return nil, nil, err
+		}
+	}
 	for index, layout := range current.Shards {
 		if shardID := uint32(index); layout.Replicas[0] == credentials.Identity().Name {
 			if err := restoreShard(ctx, config, file, shardID, layout.Replicas[0]); err != nil {

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -85,25 +87,24 @@ func (s *Server) probeShards(ctx context.Context) {
 	}
 }
 
-// routeSubmission returns the home shard of submit, and sets the shard to which
-// the home forwards it or may overflow it. A stale view can only cost a worse
-// placement: the home commits one pointer, and every retry follows that one.
-func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand) (home uint32) {
-	home = current.FindHomeShard(submit.Tenant, submit.RequestId)
+// routeSubmission sets the shard to which home forwards submit or may overflow
+// it. A stale view can only cost a worse placement: the home commits one
+// pointer, and every retry follows that one.
+func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand, home uint32) {
+	submit.SlotTableVersion = current.SlotTableVersion
 	if current.shardCount == 1 {
-		return home
+		return
 	}
 	eligible := current.listEligibleShards(submit.Spec)
 	if len(eligible) == 0 {
-		return home
+		return
 	}
 	other, isAvailable := s.selectShard(eligible, home)
 	if !slices.Contains(eligible, home) {
-		submit.ForwardTo = &other
+		submit.ForwardTo = new(other)
 	} else if isAvailable && s.shardHealth[other].pressure.Load() <= max(lowPressure, s.shardHealth[home].pressure.Load()-overflowMargin) {
-		submit.OverflowTo = &other
+		submit.OverflowTo = new(other)
 	}
-	return home
 }
 
 // selectShard returns the less pressed of two available shards drawn at random,
@@ -197,25 +198,76 @@ func (s *Server) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 	return pointer, err
 }
 
-// executeOnTask runs command on the shard that owns the task, following the home's pointer.
+// errPointerAtOwner follows a pointer that a move of its slot has superseded. A retry starts at the new home.
+var errPointerAtOwner = status.Error(codes.Unavailable, "the request ID has moved to another shard; the call is safe to retry")
+
+// executeOnTask runs command on the shard that owns the task.
 func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, command *ledgerpb.Command) (*ledgerpb.Result, error) {
-	result, err := s.execute(ctx, s.loadView().FindHomeShard(key.Tenant, key.RequestId), command)
-	if isPointer(result.GetTask()) {
-		return s.execute(ctx, result.Task.OwnerShard, command)
+	_, owner, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	return s.execute(ctx, owner, command)
 }
 
 // queryTask runs query on the shard that owns the task, and returns that shard. The result has the task.
 func (s *Server) queryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
-	shard := s.loadView().FindHomeShard(key.Tenant, key.RequestId)
-	result, err := s.query(ctx, shard, query)
-	if tasks := result.GetTasks(); len(tasks) > 0 && isPointer(tasks[0]) {
-		shard = tasks[0].OwnerShard
-		result, err = s.query(ctx, shard, query)
+	result, shard, err := s.queryHome(ctx, key, query)
+	if hasPointer(result) {
+		shard = result.Tasks[0].OwnerShard
+		if result, err = s.query(ctx, shard, query); hasPointer(result) {
+			err = errPointerAtOwner
+		}
 	}
 	if err == nil && len(result.Tasks) == 0 {
 		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
 	}
 	return result, shard, err
+}
+
+func hasPointer(result *shardpb.QueryResult) bool {
+	return len(result.GetTasks()) > 0 && isPointer(result.Tasks[0])
+}
+
+// queryHome runs query on the home shard of key, and returns that shard.
+func (s *Server) queryHome(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
+	for {
+		current := s.loadView()
+		homes := current.FindHomes(key.Tenant, key.RequestId)
+		if homes.IsMoving() {
+			if err := s.importRequests(ctx, current, homes.Previous, []*ledgerpb.TaskKey{key}); err != nil {
+				return nil, 0, err
+			}
+		}
+		result, err := s.query(ctx, homes.Current, query)
+		if err != nil || result.SlotFence <= current.SlotTableVersion {
+			return result, homes.Current, err
+		}
+		if err := s.refreshSlotTable(ctx, current.SlotTableVersion); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+func (s *taskService) GetRoutes(ctx context.Context, _ *umbrav1.GetRoutesRequest) (*umbrav1.GetRoutesResponse, error) {
+	current := s.loadView()
+	routes := &umbrav1.GetRoutesResponse{Slots: current.Slots, Tenant: getCaller(ctx).claims.Tenant}
+	for shard := range current.shardCount {
+		routes.Leaders = append(routes.Leaders, current.FindServer(s.router.FindLeader(shard)).GetAddress())
+	}
+	return routes, nil
+}
+
+// newRoutingHint returns the trailer that lets a client avoid forwarding, or nil
+// if this server leads the home shard or knows no leader of it.
+func (s *Server) newRoutingHint(home uint32) metadata.MD {
+	current := s.loadView()
+	switch leader := current.FindServer(s.router.FindLeader(home)); {
+	case leader == nil || leader.Name == s.name:
+		return nil
+	case current.shardCount == 1:
+		return metadata.MD{client.LeaderTrailer: {leader.Address}}
+	default:
+		return metadata.MD{client.ForwardedTrailer: {leader.Address}}
+	}
 }

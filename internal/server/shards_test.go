@@ -22,7 +22,7 @@ import (
 func (c *testCluster) findRequestID(shard uint32) string {
 	current := requireValue(directory.Load(c.nodes["s0"].config.CredentialsDirectory))
 	for index := 0; ; index++ {
-		if requestID := fmt.Sprintf("task-%d", index); current.FindHomeShard(testTenant, requestID) == shard {
+		if requestID := fmt.Sprintf("task-%d", index); current.FindHomes(testTenant, requestID).Current == shard {
 			return requestID
 		}
 	}

@@ -8,13 +8,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/convert"
+	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -29,29 +27,45 @@ const (
 // submission is one request on its way to a decision.
 type submission struct {
 	submit *ledgerpb.SubmitCommand
-	// shard is the home at first, and the owner after a pointer.
-	shard uint32
-	task  *ledgerpb.Task
-	err   error
+	// index is the request's position in its batch.
+	index int
+	// destination holds the homes at first, and the owner after a pointer.
+	destination directory.Homes
+	isForwarded bool
+	task        *ledgerpb.Task
+	err         error
 }
 
+// finishFunc gets submissions that have their task or their error. Calls may be concurrent.
+type finishFunc func([]*submission)
+
+func ignoreFinished([]*submission) {}
+
 func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
-	decided := &s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{request})[0]
+	decided := &s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{request}, ignoreFinished)[0]
 	if decided.err != nil {
 		return nil, decided.err
 	}
-	if hint := s.newLeaderHint(); hint != nil {
+	s.setRoutingHint(ctx, decided)
+	return &umbrav1.SubmitTaskResponse{Task: convert.ToAPITask(decided.task, s.readLedgerTime().UnixMilli())}, nil
+}
+
+func (s *Server) setRoutingHint(ctx context.Context, decided *submission) {
+	if hint := s.newRoutingHint(decided.destination.Current); hint != nil && !decided.isForwarded {
 		// It fails only for a Connect call, which has no use for the hint.
 		_ = grpc.SetTrailer(ctx, hint)
 	}
-	return &umbrav1.SubmitTaskResponse{Task: convert.ToAPITask(decided.task, s.readLedgerTime().UnixMilli())}, nil
 }
 
 func (s *taskService) SubmitTaskBatch(ctx context.Context, batch *umbrav1.SubmitTasksRequest) (*umbrav1.SubmitTasksResponse, error) {
 	if err := checkBatchSize(batch); err != nil {
 		return nil, err
 	}
-	return s.answerBatch(ctx, batch.Requests), nil
+	submissions := s.decideRequests(ctx, batch.Requests, ignoreFinished)
+	if len(submissions) > 0 && submissions[0].err == nil {
+		s.setRoutingHint(ctx, &submissions[0])
+	}
+	return s.newOrderedResponse(submissions), nil
 }
 
 func checkBatchSize(batch *umbrav1.SubmitTasksRequest) error {
@@ -60,7 +74,7 @@ func checkBatchSize(batch *umbrav1.SubmitTasksRequest) error {
 	return checker.Err()
 }
 
-// SubmitTasks decides a stream's batches concurrently, and answers them in order.
+// SubmitTasks decides a stream's batches concurrently.
 func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.SubmitTasksRequest, umbrav1.SubmitTasksResponse]) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
@@ -82,17 +96,23 @@ func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.Submit
 	receiveErr := s.receiveBatches(ctx, stream, window, pending)
 	close(pending)
 	sender.Wait()
-	if hint := s.newLeaderHint(); hint != nil {
-		stream.SetTrailer(hint)
-	}
 	if sendErr != nil || errors.Is(receiveErr, io.EOF) {
 		return sendErr
 	}
 	return receiveErr
 }
 
+// receiveBatches queues the response to an ordered batch when the batch arrives,
+// and those to an unordered one when they are ready.
 func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskService_SubmitTasksServer, window *semaphore.Weighted, pending chan<- chan *umbrav1.SubmitTasksResponse) error {
-	for {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	queueAnswer := func() chan<- *umbrav1.SubmitTasksResponse {
+		answer := make(chan *umbrav1.SubmitTasksResponse, 1)
+		pending <- answer
+		return answer
+	}
+	for requestCount := uint64(0); ; {
 		batch, err := stream.Recv()
 		if err != nil {
 			return err
@@ -103,24 +123,46 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		if err := window.Acquire(ctx, int64(len(batch.Requests))); err != nil {
 			return status.FromContextError(err).Err()
 		}
-		answer := make(chan *umbrav1.SubmitTasksResponse, 1)
-		pending <- answer
+		firstIndex := requestCount
+		requestCount += uint64(len(batch.Requests))
+		var answer chan<- *umbrav1.SubmitTasksResponse
+		if !batch.Unordered {
+			answer = queueAnswer()
+		}
 		s.callsInFlight.Add(1)
-		go func() {
+		batches.Go(func() {
 			defer s.callsInFlight.Add(-1)
-			answer <- s.answerBatch(ctx, batch.Requests)
-		}()
+			if answer != nil {
+				answer <- s.newOrderedResponse(s.decideRequests(ctx, batch.Requests, ignoreFinished))
+				return
+			}
+			s.decideRequests(ctx, batch.Requests, func(finished []*submission) {
+				response := s.newUnorderedResponse(finished, firstIndex)
+				queueAnswer() <- response
+			})
+		})
 	}
 }
 
-func (s *taskService) answerBatch(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) *umbrav1.SubmitTasksResponse {
-	submissions := s.decideRequests(ctx, requests)
+func (s *Server) newOrderedResponse(submissions []submission) *umbrav1.SubmitTasksResponse {
+	return s.newResponse(len(submissions), func(index int) *submission { return &submissions[index] })
+}
+
+func (s *Server) newUnorderedResponse(finished []*submission, firstIndex uint64) *umbrav1.SubmitTasksResponse {
+	response := s.newResponse(len(finished), func(index int) *submission { return finished[index] })
+	for index, result := range response.Results {
+		result.RequestIndex = firstIndex + uint64(finished[index].index)
+	}
+	return response
+}
+
+func (s *Server) newResponse(count int, getSubmission func(index int) *submission) *umbrav1.SubmitTasksResponse {
 	now := s.readLedgerTime().UnixMilli()
-	results := make([]umbrav1.SubmitResult, len(requests))
-	response := &umbrav1.SubmitTasksResponse{Results: make([]*umbrav1.SubmitResult, len(requests))}
-	for index := range submissions {
+	results := make([]umbrav1.SubmitResult, count)
+	response := &umbrav1.SubmitTasksResponse{Results: make([]*umbrav1.SubmitResult, count)}
+	for index := range results {
 		result := &results[index]
-		if decided := &submissions[index]; decided.err != nil {
+		if decided := getSubmission(index); decided.err != nil {
 			failure := status.Convert(decided.err)
 			result.ErrorCode, result.ErrorMessage = uint32(failure.Code()), failure.Message()
 		} else {
@@ -131,23 +173,45 @@ func (s *taskService) answerBatch(ctx context.Context, requests []*umbrav1.Submi
 	return response
 }
 
-// decideRequests returns each request with its task or its error.
-func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) []submission {
-	origin, current := getCaller(ctx), s.loadView()
+// decideRequests returns each request with its task or its error. Before that,
+// it passes each to finish once, without waiting for another request's shard.
+func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, finish finishFunc) []submission {
+	origin := getCaller(ctx)
 	submissions := make([]submission, len(requests))
 	valid := make([]*submission, 0, len(requests))
+	var withInputs []*submission
 	for index, request := range requests {
 		entry := &submissions[index]
-		if entry.submit, entry.err = newSubmitCommand(origin, request); entry.err == nil {
-			entry.err = s.pinInputs(ctx, entry.submit)
-		}
-		if entry.err == nil {
-			entry.shard = s.routeSubmission(current, entry.submit)
+		entry.index = index
+		switch entry.submit, entry.err = newSubmitCommand(origin, request); {
+		case entry.err != nil:
+			finish([]*submission{entry})
+		case len(entry.submit.Spec.Inputs) == 0:
 			valid = append(valid, entry)
+		default:
+			withInputs = append(withInputs, entry)
 		}
 	}
-	s.executeSubmissions(ctx, valid)
+	if len(withInputs) > 0 {
+		var pinning sync.WaitGroup
+		defer pinning.Wait()
+		pinning.Go(func() { s.submitWithInputs(ctx, withInputs, finish) })
+	}
+	s.submitToHomes(ctx, valid, finish)
 	return submissions
+}
+
+// submitWithInputs first pins each request's artifacts, which may be on any shard.
+func (s *Server) submitWithInputs(ctx context.Context, submissions []*submission, finish finishFunc) {
+	var pinned []*submission
+	for _, entry := range submissions {
+		if entry.err = s.pinInputs(ctx, entry.submit); entry.err != nil {
+			finish([]*submission{entry})
+		} else {
+			pinned = append(pinned, entry)
+		}
+	}
+	s.submitToHomes(ctx, pinned, finish)
 }
 
 func newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledgerpb.SubmitCommand, error) {
@@ -159,71 +223,110 @@ func newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledg
 	return &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}, err
 }
 
-// executeSubmissions runs one batch on each shard that submissions name, concurrently.
-func (s *Server) executeSubmissions(ctx context.Context, submissions []*submission) {
+func (s *Server) submitToHomes(ctx context.Context, submissions []*submission, finish finishFunc) {
+	current := s.loadView()
+	for _, entry := range submissions {
+		entry.destination, entry.isForwarded = current.FindHomes(entry.submit.Tenant, entry.submit.RequestId), false
+		s.routeSubmission(current, entry.submit, entry.destination.Current)
+	}
+	s.executeSubmissions(ctx, current, submissions, finish)
+}
+
+// executeSubmissions runs one batch for each destination that submissions have, concurrently.
+func (s *Server) executeSubmissions(ctx context.Context, current *view, submissions []*submission, finish finishFunc) {
 	var batches sync.WaitGroup
 	for len(submissions) > 0 {
-		// Partition in place: the batch of the first entry's shard, in order, and then the rest.
+		// Partition in place: the batch of the first entry's destination, in order, and then the rest.
 		batch, rest := submissions[:0], []*submission(nil)
-		shard := submissions[0].shard
+		destination := submissions[0].destination
 		for _, entry := range submissions {
-			if entry.shard == shard {
+			if entry.destination == destination {
 				batch = append(batch, entry)
 			} else {
 				rest = append(rest, entry)
 			}
 		}
 		if submissions = rest; len(rest) == 0 {
-			s.executeOnShard(ctx, shard, batch)
+			s.decideBatch(ctx, current, batch, finish)
 		} else {
-			batches.Go(func() { s.executeOnShard(ctx, shard, batch) })
+			batches.Go(func() { s.decideBatch(ctx, current, batch, finish) })
 		}
 	}
 	batches.Wait()
 }
 
-// executeOnShard decides batch on shard, and then sends the requests that got a pointer to their owners.
-func (s *Server) executeOnShard(ctx context.Context, shard uint32, batch []*submission) {
+// decideBatch runs submissions that have one destination. It then sends those
+// that got a pointer to their owners, and routes again those that met a slot fence.
+func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submission, finish finishFunc) {
+	shard := batch[0].destination.Current
+	results, err := s.executeAtDestination(ctx, current, batch)
+	finished := batch[:0]
+	var forwarded, misrouted []*submission
+	for index, entry := range batch {
+		if entry.err = err; err == nil {
+			s.recordResult(ctx, shard, entry, results[index])
+		}
+		switch {
+		case entry.err == nil && isPointer(entry.task):
+			entry.submit = copyWithoutRoute(entry.submit)
+			entry.destination, entry.isForwarded = directory.Homes{Current: entry.task.OwnerShard, Previous: entry.task.OwnerShard}, true
+			forwarded = append(forwarded, entry)
+		case err == nil && results[index].Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
+			entry.submit = copyWithoutRoute(entry.submit)
+			misrouted = append(misrouted, entry)
+		default:
+			finished = append(finished, entry)
+		}
+	}
+	if len(finished) > 0 {
+		finish(finished)
+	}
+	s.executeSubmissions(ctx, current, forwarded, finish)
+	switch {
+	case len(misrouted) == 0:
+	case s.refreshSlotTable(ctx, current.SlotTableVersion) != nil:
+		finish(misrouted)
+	default:
+		s.submitToHomes(ctx, misrouted, finish)
+	}
+}
+
+// copyWithoutRoute returns a new command, because the router may still hold submit.
+func copyWithoutRoute(submit *ledgerpb.SubmitCommand) *ledgerpb.SubmitCommand {
+	return &ledgerpb.SubmitCommand{Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec, SlotTableVersion: submit.SlotTableVersion}
+}
+
+func (s *Server) executeAtDestination(ctx context.Context, current *view, batch []*submission) ([]*ledgerpb.Result, error) {
+	destination := batch[0].destination
+	if destination.IsMoving() {
+		keys := make([]*ledgerpb.TaskKey, len(batch))
+		for index, entry := range batch {
+			keys[index] = &ledgerpb.TaskKey{Tenant: entry.submit.Tenant, RequestId: entry.submit.RequestId}
+		}
+		if err := s.importRequests(ctx, current, destination.Previous, keys); err != nil {
+			return nil, err
+		}
+	}
 	commands := make([]*ledgerpb.Command, len(batch))
 	for index, entry := range batch {
 		commands[index] = &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: entry.submit}}
 	}
-	results, err := s.executeBatch(ctx, shard, commands)
-	var forwarded []*submission
-	for index, entry := range batch {
-		if entry.err = err; err == nil {
-			entry.task, entry.err = results[index].Task, convertRefusal(results[index])
-		}
-		if status.Code(entry.err) == codes.AlreadyExists {
-			entry.task, entry.err = s.resolveConflict(ctx, shard, entry.submit, entry.err)
-		}
-		switch {
-		case entry.err != nil:
-		case isPointer(entry.task):
-			if entry.submit.OverflowTo != nil {
-				s.shardHealth[shard].recordSample(maxPressure)
-			}
-			// The router may still hold the first command, so the owner gets a new one.
-			entry.submit = &ledgerpb.SubmitCommand{Tenant: entry.submit.Tenant, RequestId: entry.submit.RequestId, Spec: entry.submit.Spec}
-			entry.shard = entry.task.OwnerShard
-			forwarded = append(forwarded, entry)
-		default:
-			s.shardHealth[shard].recordDecision(entry.task.Decision)
-			s.metrics.recordDecision(entry.task.Decision)
-		}
-	}
-	s.executeSubmissions(ctx, forwarded)
+	return s.executeBatch(ctx, destination.Current, commands)
 }
 
-// newLeaderHint returns the trailer that sends a client straight to the leader
-// of a one-shard cluster, or nil if this server is that leader or there is none.
-func (s *Server) newLeaderHint() metadata.MD {
-	current, replica := s.loadView(), s.router.Replica(0)
-	if current.shardCount > 1 || replica == nil {
-		return nil
+// recordResult sets the entry's error, its task, or the pointer to follow.
+func (s *Server) recordResult(ctx context.Context, shard uint32, entry *submission, result *ledgerpb.Result) {
+	if entry.task, entry.err = result.Task, convertRefusal(result); result.Refusal == ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS {
+		entry.task, entry.err = s.resolveConflict(ctx, shard, entry.submit, entry.err)
 	}
-	if leader := current.FindServer(replica.Group().Leader()); leader != nil && leader.Name != s.name {
-		return metadata.MD{client.LeaderTrailer: {leader.Address}}
+	switch {
+	case entry.err != nil:
+	case !isPointer(entry.task):
+		s.shardHealth[shard].recordDecision(entry.task.Decision)
+		s.metrics.recordDecision(entry.task.Decision)
+	case entry.isForwarded:
+		entry.err = errPointerAtOwner
+	case entry.submit.OverflowTo != nil:
+		s.shardHealth[shard].recordSample(maxPressure)
 	}
-	return nil
 }

@@ -25,7 +25,7 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 	done := make(chan error, 1)
 	err := r.postAndWait(ctx, func() {
 		r.core.Read(func(state *ledger.State, now int64) {
-			result.Sequence, result.Time = state.Sequence(), now
+			result.Sequence, result.Time, result.SlotFence = state.Sequence(), now, state.SlotFence()
 			isComplete = r.core.queryState(query, page, result)
 		}, func(err error) { done <- err })
 	}, done)
@@ -103,6 +103,10 @@ func queryStore(records *store.Store, query *shardpb.Query, page store.Page, res
 		return err
 	case *shardpb.Query_Tasks:
 		result.Tasks, result.NextPageToken, err = records.ListTasks(kind.Tasks, page)
+	case *shardpb.Query_Requests:
+		result.Tasks, err = records.FindRequests(kind.Requests.GetKeys())
+	case *shardpb.Query_SlotRequests:
+		result.Tasks, result.NextPageToken, err = records.ListSlotRequests(kind.SlotRequests.GetIsMember(), page)
 	case *shardpb.Query_Artifacts:
 		result.Objects, result.NextPageToken, err = records.ListArtifacts(kind.Artifacts, page)
 	case *shardpb.Query_Quotas:

@@ -346,10 +346,14 @@ type ShardStatus struct {
 	// The servers that SetReplicas asked for. The first is the preferred leader.
 	DesiredReplicas []string `protobuf:"bytes,6,rep,name=desired_replicas,json=desiredReplicas,proto3" json:"desired_replicas,omitempty"`
 	// True if the members are the desired replicas, and all are active voters.
-	Converged     bool     `protobuf:"varint,7,opt,name=converged,proto3" json:"converged,omitempty"`
-	Platforms     []string `protobuf:"bytes,8,rep,name=platforms,proto3" json:"platforms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Converged bool     `protobuf:"varint,7,opt,name=converged,proto3" json:"converged,omitempty"`
+	Platforms []string `protobuf:"bytes,8,rep,name=platforms,proto3" json:"platforms,omitempty"`
+	// Of the 1,024 slots, those whose home this shard is.
+	SlotCount uint32 `protobuf:"varint,9,opt,name=slot_count,json=slotCount,proto3" json:"slot_count,omitempty"`
+	// Of those, the ones whose request IDs are still being copied from their previous home.
+	IncomingSlotCount uint32 `protobuf:"varint,10,opt,name=incoming_slot_count,json=incomingSlotCount,proto3" json:"incoming_slot_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -436,6 +440,20 @@ func (x *ShardStatus) GetPlatforms() []string {
 		return x.Platforms
 	}
 	return nil
+}
+
+func (x *ShardStatus) GetSlotCount() uint32 {
+	if x != nil {
+		return x.SlotCount
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetIncomingSlotCount() uint32 {
+	if x != nil {
+		return x.IncomingSlotCount
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -1116,6 +1134,96 @@ func (x *AddShardResponse) GetServers() []string {
 	return nil
 }
 
+type RebalanceSlotsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebalanceSlotsRequest) Reset() {
+	*x = RebalanceSlotsRequest{}
+	mi := &file_umbra_v1_cluster_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceSlotsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceSlotsRequest) ProtoMessage() {}
+
+func (x *RebalanceSlotsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_cluster_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceSlotsRequest.ProtoReflect.Descriptor instead.
+func (*RebalanceSlotsRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{17}
+}
+
+type RebalanceSlotsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of slots that are changing their home.
+	MovingSlotCount uint32 `protobuf:"varint,1,opt,name=moving_slot_count,json=movingSlotCount,proto3" json:"moving_slot_count,omitempty"`
+	// GetCluster shows the move from this revision on.
+	DirectoryRevision uint64 `protobuf:"varint,2,opt,name=directory_revision,json=directoryRevision,proto3" json:"directory_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *RebalanceSlotsResponse) Reset() {
+	*x = RebalanceSlotsResponse{}
+	mi := &file_umbra_v1_cluster_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebalanceSlotsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebalanceSlotsResponse) ProtoMessage() {}
+
+func (x *RebalanceSlotsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_cluster_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebalanceSlotsResponse.ProtoReflect.Descriptor instead.
+func (*RebalanceSlotsResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RebalanceSlotsResponse) GetMovingSlotCount() uint32 {
+	if x != nil {
+		return x.MovingSlotCount
+	}
+	return 0
+}
+
+func (x *RebalanceSlotsResponse) GetDirectoryRevision() uint64 {
+	if x != nil {
+		return x.DirectoryRevision
+	}
+	return 0
+}
+
 type AddPlatformRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Platform string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
@@ -1128,7 +1236,7 @@ type AddPlatformRequest struct {
 
 func (x *AddPlatformRequest) Reset() {
 	*x = AddPlatformRequest{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[17]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1248,7 @@ func (x *AddPlatformRequest) String() string {
 func (*AddPlatformRequest) ProtoMessage() {}
 
 func (x *AddPlatformRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[17]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1261,7 @@ func (x *AddPlatformRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPlatformRequest.ProtoReflect.Descriptor instead.
 func (*AddPlatformRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddPlatformRequest) GetPlatform() string {
@@ -1179,7 +1287,7 @@ type AddPlatformResponse struct {
 
 func (x *AddPlatformResponse) Reset() {
 	*x = AddPlatformResponse{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[18]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1299,7 @@ func (x *AddPlatformResponse) String() string {
 func (*AddPlatformResponse) ProtoMessage() {}
 
 func (x *AddPlatformResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[18]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1312,7 @@ func (x *AddPlatformResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPlatformResponse.ProtoReflect.Descriptor instead.
 func (*AddPlatformResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AddPlatformResponse) GetShard() uint32 {
@@ -1225,7 +1333,7 @@ type DrainPlatformRequest struct {
 
 func (x *DrainPlatformRequest) Reset() {
 	*x = DrainPlatformRequest{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[19]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1345,7 @@ func (x *DrainPlatformRequest) String() string {
 func (*DrainPlatformRequest) ProtoMessage() {}
 
 func (x *DrainPlatformRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[19]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1358,7 @@ func (x *DrainPlatformRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainPlatformRequest.ProtoReflect.Descriptor instead.
 func (*DrainPlatformRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainPlatformRequest) GetPlatform() string {
@@ -1276,7 +1384,7 @@ type DrainPlatformResponse struct {
 
 func (x *DrainPlatformResponse) Reset() {
 	*x = DrainPlatformResponse{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[20]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1396,7 @@ func (x *DrainPlatformResponse) String() string {
 func (*DrainPlatformResponse) ProtoMessage() {}
 
 func (x *DrainPlatformResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[20]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1409,7 @@ func (x *DrainPlatformResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainPlatformResponse.ProtoReflect.Descriptor instead.
 func (*DrainPlatformResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DrainPlatformResponse) GetCells() []string {
@@ -1320,7 +1428,7 @@ type RetirePlatformRequest struct {
 
 func (x *RetirePlatformRequest) Reset() {
 	*x = RetirePlatformRequest{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[21]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1440,7 @@ func (x *RetirePlatformRequest) String() string {
 func (*RetirePlatformRequest) ProtoMessage() {}
 
 func (x *RetirePlatformRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[21]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1453,7 @@ func (x *RetirePlatformRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePlatformRequest.ProtoReflect.Descriptor instead.
 func (*RetirePlatformRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RetirePlatformRequest) GetPlatform() string {
@@ -1363,7 +1471,7 @@ type RetirePlatformResponse struct {
 
 func (x *RetirePlatformResponse) Reset() {
 	*x = RetirePlatformResponse{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[22]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1483,7 @@ func (x *RetirePlatformResponse) String() string {
 func (*RetirePlatformResponse) ProtoMessage() {}
 
 func (x *RetirePlatformResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[22]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1496,7 @@ func (x *RetirePlatformResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetirePlatformResponse.ProtoReflect.Descriptor instead.
 func (*RetirePlatformResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 type RotateAuthorityRequest struct {
@@ -1402,7 +1510,7 @@ type RotateAuthorityRequest struct {
 
 func (x *RotateAuthorityRequest) Reset() {
 	*x = RotateAuthorityRequest{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[23]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1522,7 @@ func (x *RotateAuthorityRequest) String() string {
 func (*RotateAuthorityRequest) ProtoMessage() {}
 
 func (x *RotateAuthorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[23]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1535,7 @@ func (x *RotateAuthorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateAuthorityRequest.ProtoReflect.Descriptor instead.
 func (*RotateAuthorityRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RotateAuthorityRequest) GetStep() RotationStep {
@@ -1454,7 +1562,7 @@ type RotateAuthorityResponse struct {
 
 func (x *RotateAuthorityResponse) Reset() {
 	*x = RotateAuthorityResponse{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[24]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1574,7 @@ func (x *RotateAuthorityResponse) String() string {
 func (*RotateAuthorityResponse) ProtoMessage() {}
 
 func (x *RotateAuthorityResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[24]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1587,7 @@ func (x *RotateAuthorityResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateAuthorityResponse.ProtoReflect.Descriptor instead.
 func (*RotateAuthorityResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RotateAuthorityResponse) GetAuthoritiesPem() string {
@@ -1499,7 +1607,7 @@ type RevokeNodeRequest struct {
 
 func (x *RevokeNodeRequest) Reset() {
 	*x = RevokeNodeRequest{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[25]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1619,7 @@ func (x *RevokeNodeRequest) String() string {
 func (*RevokeNodeRequest) ProtoMessage() {}
 
 func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[25]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1632,7 @@ func (x *RevokeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RevokeNodeRequest) GetRole() NodeRole {
@@ -1549,7 +1657,7 @@ type RevokeNodeResponse struct {
 
 func (x *RevokeNodeResponse) Reset() {
 	*x = RevokeNodeResponse{}
-	mi := &file_umbra_v1_cluster_proto_msgTypes[26]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1669,7 @@ func (x *RevokeNodeResponse) String() string {
 func (*RevokeNodeResponse) ProtoMessage() {}
 
 func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_cluster_proto_msgTypes[26]
+	mi := &file_umbra_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1682,7 @@ func (x *RevokeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNodeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 var File_umbra_v1_cluster_proto protoreflect.FileDescriptor
@@ -1596,7 +1704,7 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x12directory_revision\x18\x04 \x01(\x04R\x11directoryRevision\x12P\n" +
 	"\x16certificate_expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x14certificateExpiresAt\x129\n" +
 	"\n" +
-	"started_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\x8e\x02\n" +
+	"started_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\xdd\x02\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1605,7 +1713,11 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x17.umbra.v1.ReplicaStatusR\breplicas\x12)\n" +
 	"\x10desired_replicas\x18\x06 \x03(\tR\x0fdesiredReplicas\x12\x1c\n" +
 	"\tconverged\x18\a \x01(\bR\tconverged\x12\x1c\n" +
-	"\tplatforms\x18\b \x03(\tR\tplatforms\"\xc4\x01\n" +
+	"\tplatforms\x18\b \x03(\tR\tplatforms\x12\x1d\n" +
+	"\n" +
+	"slot_count\x18\t \x01(\rR\tslotCount\x12.\n" +
+	"\x13incoming_slot_count\x18\n" +
+	" \x01(\rR\x11incomingSlotCount\"\xc4\x01\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1a\n" +
@@ -1645,7 +1757,11 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\aservers\x18\x02 \x03(\tR\aservers\",\n" +
 	"\x10AddShardResponse\x12\x18\n" +
-	"\aservers\x18\x01 \x03(\tR\aservers\"U\n" +
+	"\aservers\x18\x01 \x03(\tR\aservers\"\x17\n" +
+	"\x15RebalanceSlotsRequest\"s\n" +
+	"\x16RebalanceSlotsResponse\x12*\n" +
+	"\x11moving_slot_count\x18\x01 \x01(\rR\x0fmovingSlotCount\x12-\n" +
+	"\x12directory_revision\x18\x02 \x01(\x04R\x11directoryRevision\"U\n" +
 	"\x12AddPlatformRequest\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x19\n" +
 	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
@@ -1678,7 +1794,7 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x19ROTATION_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ROTATION_STEP_TRUST\x10\x01\x12\x16\n" +
 	"\x12ROTATION_STEP_SIGN\x10\x02\x12\x18\n" +
-	"\x14ROTATION_STEP_FINISH\x10\x032\xd3\a\n" +
+	"\x14ROTATION_STEP_FINISH\x10\x032\xa8\b\n" +
 	"\x0eClusterService\x12G\n" +
 	"\n" +
 	"GetCluster\x12\x1b.umbra.v1.GetClusterRequest\x1a\x1c.umbra.v1.GetClusterResponse\x12M\n" +
@@ -1687,7 +1803,8 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x0fCreateJoinToken\x12 .umbra.v1.CreateJoinTokenRequest\x1a!.umbra.v1.CreateJoinTokenResponse\x12M\n" +
 	"\fRemoveServer\x12\x1d.umbra.v1.RemoveServerRequest\x1a\x1e.umbra.v1.RemoveServerResponse\x12J\n" +
 	"\vSetReplicas\x12\x1c.umbra.v1.SetReplicasRequest\x1a\x1d.umbra.v1.SetReplicasResponse\x12A\n" +
-	"\bAddShard\x12\x19.umbra.v1.AddShardRequest\x1a\x1a.umbra.v1.AddShardResponse\x12J\n" +
+	"\bAddShard\x12\x19.umbra.v1.AddShardRequest\x1a\x1a.umbra.v1.AddShardResponse\x12S\n" +
+	"\x0eRebalanceSlots\x12\x1f.umbra.v1.RebalanceSlotsRequest\x1a .umbra.v1.RebalanceSlotsResponse\x12J\n" +
 	"\vAddPlatform\x12\x1c.umbra.v1.AddPlatformRequest\x1a\x1d.umbra.v1.AddPlatformResponse\x12P\n" +
 	"\rDrainPlatform\x12\x1e.umbra.v1.DrainPlatformRequest\x1a\x1f.umbra.v1.DrainPlatformResponse\x12S\n" +
 	"\x0eRetirePlatform\x12\x1f.umbra.v1.RetirePlatformRequest\x1a .umbra.v1.RetirePlatformResponse\x12V\n" +
@@ -1708,7 +1825,7 @@ func file_umbra_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_umbra_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_umbra_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_umbra_v1_cluster_proto_goTypes = []any{
 	(NodeRole)(0),                      // 0: umbra.v1.NodeRole
 	(RotationStep)(0),                  // 1: umbra.v1.RotationStep
@@ -1729,29 +1846,31 @@ var file_umbra_v1_cluster_proto_goTypes = []any{
 	(*SetReplicasResponse)(nil),        // 16: umbra.v1.SetReplicasResponse
 	(*AddShardRequest)(nil),            // 17: umbra.v1.AddShardRequest
 	(*AddShardResponse)(nil),           // 18: umbra.v1.AddShardResponse
-	(*AddPlatformRequest)(nil),         // 19: umbra.v1.AddPlatformRequest
-	(*AddPlatformResponse)(nil),        // 20: umbra.v1.AddPlatformResponse
-	(*DrainPlatformRequest)(nil),       // 21: umbra.v1.DrainPlatformRequest
-	(*DrainPlatformResponse)(nil),      // 22: umbra.v1.DrainPlatformResponse
-	(*RetirePlatformRequest)(nil),      // 23: umbra.v1.RetirePlatformRequest
-	(*RetirePlatformResponse)(nil),     // 24: umbra.v1.RetirePlatformResponse
-	(*RotateAuthorityRequest)(nil),     // 25: umbra.v1.RotateAuthorityRequest
-	(*RotateAuthorityResponse)(nil),    // 26: umbra.v1.RotateAuthorityResponse
-	(*RevokeNodeRequest)(nil),          // 27: umbra.v1.RevokeNodeRequest
-	(*RevokeNodeResponse)(nil),         // 28: umbra.v1.RevokeNodeResponse
-	(*timestamppb.Timestamp)(nil),      // 29: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 30: google.protobuf.Duration
+	(*RebalanceSlotsRequest)(nil),      // 19: umbra.v1.RebalanceSlotsRequest
+	(*RebalanceSlotsResponse)(nil),     // 20: umbra.v1.RebalanceSlotsResponse
+	(*AddPlatformRequest)(nil),         // 21: umbra.v1.AddPlatformRequest
+	(*AddPlatformResponse)(nil),        // 22: umbra.v1.AddPlatformResponse
+	(*DrainPlatformRequest)(nil),       // 23: umbra.v1.DrainPlatformRequest
+	(*DrainPlatformResponse)(nil),      // 24: umbra.v1.DrainPlatformResponse
+	(*RetirePlatformRequest)(nil),      // 25: umbra.v1.RetirePlatformRequest
+	(*RetirePlatformResponse)(nil),     // 26: umbra.v1.RetirePlatformResponse
+	(*RotateAuthorityRequest)(nil),     // 27: umbra.v1.RotateAuthorityRequest
+	(*RotateAuthorityResponse)(nil),    // 28: umbra.v1.RotateAuthorityResponse
+	(*RevokeNodeRequest)(nil),          // 29: umbra.v1.RevokeNodeRequest
+	(*RevokeNodeResponse)(nil),         // 30: umbra.v1.RevokeNodeResponse
+	(*timestamppb.Timestamp)(nil),      // 31: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 32: google.protobuf.Duration
 }
 var file_umbra_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: umbra.v1.GetClusterResponse.servers:type_name -> umbra.v1.ServerStatus
 	5,  // 1: umbra.v1.GetClusterResponse.shards:type_name -> umbra.v1.ShardStatus
 	1,  // 2: umbra.v1.GetClusterResponse.rotation:type_name -> umbra.v1.RotationStep
-	29, // 3: umbra.v1.ServerStatus.certificate_expires_at:type_name -> google.protobuf.Timestamp
-	29, // 4: umbra.v1.ServerStatus.started_at:type_name -> google.protobuf.Timestamp
+	31, // 3: umbra.v1.ServerStatus.certificate_expires_at:type_name -> google.protobuf.Timestamp
+	31, // 4: umbra.v1.ServerStatus.started_at:type_name -> google.protobuf.Timestamp
 	6,  // 5: umbra.v1.ShardStatus.replicas:type_name -> umbra.v1.ReplicaStatus
 	0,  // 6: umbra.v1.CreateJoinTokenRequest.role:type_name -> umbra.v1.NodeRole
-	30, // 7: umbra.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	29, // 8: umbra.v1.CreateJoinTokenResponse.expires_at:type_name -> google.protobuf.Timestamp
+	32, // 7: umbra.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	31, // 8: umbra.v1.CreateJoinTokenResponse.expires_at:type_name -> google.protobuf.Timestamp
 	1,  // 9: umbra.v1.RotateAuthorityRequest.step:type_name -> umbra.v1.RotationStep
 	0,  // 10: umbra.v1.RevokeNodeRequest.role:type_name -> umbra.v1.NodeRole
 	2,  // 11: umbra.v1.ClusterService.GetCluster:input_type -> umbra.v1.GetClusterRequest
@@ -1761,25 +1880,27 @@ var file_umbra_v1_cluster_proto_depIdxs = []int32{
 	13, // 15: umbra.v1.ClusterService.RemoveServer:input_type -> umbra.v1.RemoveServerRequest
 	15, // 16: umbra.v1.ClusterService.SetReplicas:input_type -> umbra.v1.SetReplicasRequest
 	17, // 17: umbra.v1.ClusterService.AddShard:input_type -> umbra.v1.AddShardRequest
-	19, // 18: umbra.v1.ClusterService.AddPlatform:input_type -> umbra.v1.AddPlatformRequest
-	21, // 19: umbra.v1.ClusterService.DrainPlatform:input_type -> umbra.v1.DrainPlatformRequest
-	23, // 20: umbra.v1.ClusterService.RetirePlatform:input_type -> umbra.v1.RetirePlatformRequest
-	25, // 21: umbra.v1.ClusterService.RotateAuthority:input_type -> umbra.v1.RotateAuthorityRequest
-	27, // 22: umbra.v1.ClusterService.RevokeNode:input_type -> umbra.v1.RevokeNodeRequest
-	3,  // 23: umbra.v1.ClusterService.GetCluster:output_type -> umbra.v1.GetClusterResponse
-	8,  // 24: umbra.v1.ClusterService.CheckRestart:output_type -> umbra.v1.CheckRestartResponse
-	10, // 25: umbra.v1.ClusterService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
-	12, // 26: umbra.v1.ClusterService.CreateJoinToken:output_type -> umbra.v1.CreateJoinTokenResponse
-	14, // 27: umbra.v1.ClusterService.RemoveServer:output_type -> umbra.v1.RemoveServerResponse
-	16, // 28: umbra.v1.ClusterService.SetReplicas:output_type -> umbra.v1.SetReplicasResponse
-	18, // 29: umbra.v1.ClusterService.AddShard:output_type -> umbra.v1.AddShardResponse
-	20, // 30: umbra.v1.ClusterService.AddPlatform:output_type -> umbra.v1.AddPlatformResponse
-	22, // 31: umbra.v1.ClusterService.DrainPlatform:output_type -> umbra.v1.DrainPlatformResponse
-	24, // 32: umbra.v1.ClusterService.RetirePlatform:output_type -> umbra.v1.RetirePlatformResponse
-	26, // 33: umbra.v1.ClusterService.RotateAuthority:output_type -> umbra.v1.RotateAuthorityResponse
-	28, // 34: umbra.v1.ClusterService.RevokeNode:output_type -> umbra.v1.RevokeNodeResponse
-	23, // [23:35] is the sub-list for method output_type
-	11, // [11:23] is the sub-list for method input_type
+	19, // 18: umbra.v1.ClusterService.RebalanceSlots:input_type -> umbra.v1.RebalanceSlotsRequest
+	21, // 19: umbra.v1.ClusterService.AddPlatform:input_type -> umbra.v1.AddPlatformRequest
+	23, // 20: umbra.v1.ClusterService.DrainPlatform:input_type -> umbra.v1.DrainPlatformRequest
+	25, // 21: umbra.v1.ClusterService.RetirePlatform:input_type -> umbra.v1.RetirePlatformRequest
+	27, // 22: umbra.v1.ClusterService.RotateAuthority:input_type -> umbra.v1.RotateAuthorityRequest
+	29, // 23: umbra.v1.ClusterService.RevokeNode:input_type -> umbra.v1.RevokeNodeRequest
+	3,  // 24: umbra.v1.ClusterService.GetCluster:output_type -> umbra.v1.GetClusterResponse
+	8,  // 25: umbra.v1.ClusterService.CheckRestart:output_type -> umbra.v1.CheckRestartResponse
+	10, // 26: umbra.v1.ClusterService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
+	12, // 27: umbra.v1.ClusterService.CreateJoinToken:output_type -> umbra.v1.CreateJoinTokenResponse
+	14, // 28: umbra.v1.ClusterService.RemoveServer:output_type -> umbra.v1.RemoveServerResponse
+	16, // 29: umbra.v1.ClusterService.SetReplicas:output_type -> umbra.v1.SetReplicasResponse
+	18, // 30: umbra.v1.ClusterService.AddShard:output_type -> umbra.v1.AddShardResponse
+	20, // 31: umbra.v1.ClusterService.RebalanceSlots:output_type -> umbra.v1.RebalanceSlotsResponse
+	22, // 32: umbra.v1.ClusterService.AddPlatform:output_type -> umbra.v1.AddPlatformResponse
+	24, // 33: umbra.v1.ClusterService.DrainPlatform:output_type -> umbra.v1.DrainPlatformResponse
+	26, // 34: umbra.v1.ClusterService.RetirePlatform:output_type -> umbra.v1.RetirePlatformResponse
+	28, // 35: umbra.v1.ClusterService.RotateAuthority:output_type -> umbra.v1.RotateAuthorityResponse
+	30, // 36: umbra.v1.ClusterService.RevokeNode:output_type -> umbra.v1.RevokeNodeResponse
+	24, // [24:37] is the sub-list for method output_type
+	11, // [11:24] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -1790,14 +1911,14 @@ func file_umbra_v1_cluster_proto_init() {
 	if File_umbra_v1_cluster_proto != nil {
 		return
 	}
-	file_umbra_v1_cluster_proto_msgTypes[17].OneofWrappers = []any{}
+	file_umbra_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_cluster_proto_rawDesc), len(file_umbra_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	ClusterService_RemoveServer_FullMethodName       = "/umbra.v1.ClusterService/RemoveServer"
 	ClusterService_SetReplicas_FullMethodName        = "/umbra.v1.ClusterService/SetReplicas"
 	ClusterService_AddShard_FullMethodName           = "/umbra.v1.ClusterService/AddShard"
+	ClusterService_RebalanceSlots_FullMethodName     = "/umbra.v1.ClusterService/RebalanceSlots"
 	ClusterService_AddPlatform_FullMethodName        = "/umbra.v1.ClusterService/AddPlatform"
 	ClusterService_DrainPlatform_FullMethodName      = "/umbra.v1.ClusterService/DrainPlatform"
 	ClusterService_RetirePlatform_FullMethodName     = "/umbra.v1.ClusterService/RetirePlatform"
@@ -54,6 +55,9 @@ type ClusterServiceClient interface {
 	SetReplicas(ctx context.Context, in *SetReplicasRequest, opts ...grpc.CallOption) (*SetReplicasResponse, error)
 	// AddShard creates an empty shard.
 	AddShard(ctx context.Context, in *AddShardRequest, opts ...grpc.CallOption) (*AddShardResponse, error)
+	// RebalanceSlots makes each shard the home of a share of the requests that equals its
+	// share of the platforms. Stored request IDs follow in the background; until they have, it changes nothing.
+	RebalanceSlots(ctx context.Context, in *RebalanceSlotsRequest, opts ...grpc.CallOption) (*RebalanceSlotsResponse, error)
 	// AddPlatform assigns a platform to a shard before its first contact.
 	AddPlatform(ctx context.Context, in *AddPlatformRequest, opts ...grpc.CallOption) (*AddPlatformResponse, error)
 	// DrainPlatform drains every cell of a platform, or returns them to service.
@@ -144,6 +148,16 @@ func (c *clusterServiceClient) AddShard(ctx context.Context, in *AddShardRequest
 	return out, nil
 }
 
+func (c *clusterServiceClient) RebalanceSlots(ctx context.Context, in *RebalanceSlotsRequest, opts ...grpc.CallOption) (*RebalanceSlotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RebalanceSlotsResponse)
+	err := c.cc.Invoke(ctx, ClusterService_RebalanceSlots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterServiceClient) AddPlatform(ctx context.Context, in *AddPlatformRequest, opts ...grpc.CallOption) (*AddPlatformResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AddPlatformResponse)
@@ -215,6 +229,9 @@ type ClusterServiceServer interface {
 	SetReplicas(context.Context, *SetReplicasRequest) (*SetReplicasResponse, error)
 	// AddShard creates an empty shard.
 	AddShard(context.Context, *AddShardRequest) (*AddShardResponse, error)
+	// RebalanceSlots makes each shard the home of a share of the requests that equals its
+	// share of the platforms. Stored request IDs follow in the background; until they have, it changes nothing.
+	RebalanceSlots(context.Context, *RebalanceSlotsRequest) (*RebalanceSlotsResponse, error)
 	// AddPlatform assigns a platform to a shard before its first contact.
 	AddPlatform(context.Context, *AddPlatformRequest) (*AddPlatformResponse, error)
 	// DrainPlatform drains every cell of a platform, or returns them to service.
@@ -255,6 +272,9 @@ func (UnimplementedClusterServiceServer) SetReplicas(context.Context, *SetReplic
 }
 func (UnimplementedClusterServiceServer) AddShard(context.Context, *AddShardRequest) (*AddShardResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddShard not implemented")
+}
+func (UnimplementedClusterServiceServer) RebalanceSlots(context.Context, *RebalanceSlotsRequest) (*RebalanceSlotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RebalanceSlots not implemented")
 }
 func (UnimplementedClusterServiceServer) AddPlatform(context.Context, *AddPlatformRequest) (*AddPlatformResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AddPlatform not implemented")
@@ -418,6 +438,24 @@ func _ClusterService_AddShard_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_RebalanceSlots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RebalanceSlotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).RebalanceSlots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_RebalanceSlots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).RebalanceSlots(ctx, req.(*RebalanceSlotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClusterService_AddPlatform_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AddPlatformRequest)
 	if err := dec(in); err != nil {
@@ -542,6 +580,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AddShard",
 			Handler:    _ClusterService_AddShard_Handler,
+		},
+		{
+			MethodName: "RebalanceSlots",
+			Handler:    _ClusterService_RebalanceSlots_Handler,
 		},
 		{
 			MethodName: "AddPlatform",

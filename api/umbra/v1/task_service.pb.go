@@ -127,8 +127,10 @@ func (x *SubmitTaskResponse) GetTask() *Task {
 }
 
 type SubmitTasksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*SubmitTaskRequest   `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*SubmitTaskRequest   `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// On a stream, send each result as soon as it is known, so that none waits for another request's shard.
+	Unordered     bool `protobuf:"varint,2,opt,name=unordered,proto3" json:"unordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,9 +172,16 @@ func (x *SubmitTasksRequest) GetRequests() []*SubmitTaskRequest {
 	return nil
 }
 
+func (x *SubmitTasksRequest) GetUnordered() bool {
+	if x != nil {
+		return x.Unordered
+	}
+	return false
+}
+
 type SubmitTasksResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One result for each request of the batch, in order.
+	// One result for each request of the batch, in order; or some results of unordered batches.
 	Results       []*SubmitResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -220,8 +229,10 @@ type SubmitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
 	// A gRPC status code; 0 on success.
-	ErrorCode     uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	ErrorCode    uint32 `protobuf:"varint,2,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string `protobuf:"bytes,3,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// For an unordered batch, the number of requests that preceded this one on the stream.
+	RequestIndex  uint64 `protobuf:"varint,4,opt,name=request_index,json=requestIndex,proto3" json:"request_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +288,114 @@ func (x *SubmitResult) GetErrorMessage() string {
 	return ""
 }
 
+func (x *SubmitResult) GetRequestIndex() uint64 {
+	if x != nil {
+		return x.RequestIndex
+	}
+	return 0
+}
+
+type GetRoutesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRoutesRequest) Reset() {
+	*x = GetRoutesRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRoutesRequest) ProtoMessage() {}
+
+func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
+func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+}
+
+// A request's slot is the first four bytes of the SHA-256 digest of the tenant's
+// length (a varint), the tenant and request_id, big-endian, modulo the number of slots.
+type GetRoutesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The home shard of each slot.
+	Slots []uint32 `protobuf:"varint,1,rep,packed,name=slots,proto3" json:"slots,omitempty"`
+	// The host:port of each shard's leader; empty if this server knows none.
+	Leaders []string `protobuf:"bytes,2,rep,name=leaders,proto3" json:"leaders,omitempty"`
+	// The token's tenant, if it has one.
+	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRoutesResponse) Reset() {
+	*x = GetRoutesResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRoutesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRoutesResponse) ProtoMessage() {}
+
+func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
+func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GetRoutesResponse) GetSlots() []uint32 {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *GetRoutesResponse) GetLeaders() []string {
+	if x != nil {
+		return x.Leaders
+	}
+	return nil
+}
+
+func (x *GetRoutesResponse) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
 type PlanTaskRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *TaskSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -287,7 +406,7 @@ type PlanTaskRequest struct {
 
 func (x *PlanTaskRequest) Reset() {
 	*x = PlanTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +418,7 @@ func (x *PlanTaskRequest) String() string {
 func (*PlanTaskRequest) ProtoMessage() {}
 
 func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +431,7 @@ func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskRequest.ProtoReflect.Descriptor instead.
 func (*PlanTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PlanTaskRequest) GetSpec() *TaskSpec {
@@ -339,7 +458,7 @@ type PlanTaskResponse struct {
 
 func (x *PlanTaskResponse) Reset() {
 	*x = PlanTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +470,7 @@ func (x *PlanTaskResponse) String() string {
 func (*PlanTaskResponse) ProtoMessage() {}
 
 func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +483,7 @@ func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskResponse.ProtoReflect.Descriptor instead.
 func (*PlanTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PlanTaskResponse) GetDecision() *Decision {
@@ -391,7 +510,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -403,7 +522,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -416,7 +535,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetTaskRequest) GetRequestId() string {
@@ -442,7 +561,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +573,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +586,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetTaskResponse) GetTask() *Task {
@@ -487,7 +606,7 @@ type ExplainTaskRequest struct {
 
 func (x *ExplainTaskRequest) Reset() {
 	*x = ExplainTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +618,7 @@ func (x *ExplainTaskRequest) String() string {
 func (*ExplainTaskRequest) ProtoMessage() {}
 
 func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +631,7 @@ func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskRequest.ProtoReflect.Descriptor instead.
 func (*ExplainTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExplainTaskRequest) GetRequestId() string {
@@ -540,7 +659,7 @@ type ExplainTaskResponse struct {
 
 func (x *ExplainTaskResponse) Reset() {
 	*x = ExplainTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +671,7 @@ func (x *ExplainTaskResponse) String() string {
 func (*ExplainTaskResponse) ProtoMessage() {}
 
 func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +684,7 @@ func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskResponse.ProtoReflect.Descriptor instead.
 func (*ExplainTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExplainTaskResponse) GetTask() *Task {
@@ -592,7 +711,7 @@ type CancelTaskRequest struct {
 
 func (x *CancelTaskRequest) Reset() {
 	*x = CancelTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +723,7 @@ func (x *CancelTaskRequest) String() string {
 func (*CancelTaskRequest) ProtoMessage() {}
 
 func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +736,7 @@ func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskRequest.ProtoReflect.Descriptor instead.
 func (*CancelTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelTaskRequest) GetRequestId() string {
@@ -643,7 +762,7 @@ type CancelTaskResponse struct {
 
 func (x *CancelTaskResponse) Reset() {
 	*x = CancelTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +774,7 @@ func (x *CancelTaskResponse) String() string {
 func (*CancelTaskResponse) ProtoMessage() {}
 
 func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +787,7 @@ func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskResponse.ProtoReflect.Descriptor instead.
 func (*CancelTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CancelTaskResponse) GetTask() *Task {
@@ -690,7 +809,7 @@ type ApproveTaskRequest struct {
 
 func (x *ApproveTaskRequest) Reset() {
 	*x = ApproveTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +821,7 @@ func (x *ApproveTaskRequest) String() string {
 func (*ApproveTaskRequest) ProtoMessage() {}
 
 func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +834,7 @@ func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskRequest.ProtoReflect.Descriptor instead.
 func (*ApproveTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ApproveTaskRequest) GetRequestId() string {
@@ -748,7 +867,7 @@ type ApproveTaskResponse struct {
 
 func (x *ApproveTaskResponse) Reset() {
 	*x = ApproveTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +879,7 @@ func (x *ApproveTaskResponse) String() string {
 func (*ApproveTaskResponse) ProtoMessage() {}
 
 func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +892,7 @@ func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskResponse.ProtoReflect.Descriptor instead.
 func (*ApproveTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ApproveTaskResponse) GetTask() *Task {
@@ -793,7 +912,7 @@ type ListDecisionsRequest struct {
 
 func (x *ListDecisionsRequest) Reset() {
 	*x = ListDecisionsRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +924,7 @@ func (x *ListDecisionsRequest) String() string {
 func (*ListDecisionsRequest) ProtoMessage() {}
 
 func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +937,7 @@ func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListDecisionsRequest) GetRequestId() string {
@@ -845,7 +964,7 @@ type ListDecisionsResponse struct {
 
 func (x *ListDecisionsResponse) Reset() {
 	*x = ListDecisionsResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +976,7 @@ func (x *ListDecisionsResponse) String() string {
 func (*ListDecisionsResponse) ProtoMessage() {}
 
 func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +989,7 @@ func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListDecisionsResponse) GetDecisions() []*Decision {
@@ -896,7 +1015,7 @@ type TaskFilter struct {
 
 func (x *TaskFilter) Reset() {
 	*x = TaskFilter{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +1027,7 @@ func (x *TaskFilter) String() string {
 func (*TaskFilter) ProtoMessage() {}
 
 func (x *TaskFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +1040,7 @@ func (x *TaskFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFilter.ProtoReflect.Descriptor instead.
 func (*TaskFilter) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskFilter) GetTenant() string {
@@ -977,7 +1096,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1108,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1121,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTasksRequest) GetFilter() *TaskFilter {
@@ -1037,7 +1156,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1168,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1181,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTasksResponse) GetTasks() []*Task {
@@ -1093,7 +1212,7 @@ type WatchTasksRequest struct {
 
 func (x *WatchTasksRequest) Reset() {
 	*x = WatchTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1224,7 @@ func (x *WatchTasksRequest) String() string {
 func (*WatchTasksRequest) ProtoMessage() {}
 
 func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1237,7 @@ func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksRequest.ProtoReflect.Descriptor instead.
 func (*WatchTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchTasksRequest) GetFilter() *TaskFilter {
@@ -1155,7 +1274,7 @@ type WatchTasksResponse struct {
 
 func (x *WatchTasksResponse) Reset() {
 	*x = WatchTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1286,7 @@ func (x *WatchTasksResponse) String() string {
 func (*WatchTasksResponse) ProtoMessage() {}
 
 func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1299,7 @@ func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksResponse.ProtoReflect.Descriptor instead.
 func (*WatchTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchTasksResponse) GetCommits() []*Commit {
@@ -1220,7 +1339,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1351,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1364,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Commit) GetShard() uint32 {
@@ -1294,16 +1413,23 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x12.umbra.v1.TaskSpecR\x04spec\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"8\n" +
 	"\x12SubmitTaskResponse\x12\"\n" +
-	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\"M\n" +
+	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\"k\n" +
 	"\x12SubmitTasksRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.umbra.v1.SubmitTaskRequestR\brequests\"G\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.umbra.v1.SubmitTaskRequestR\brequests\x12\x1c\n" +
+	"\tunordered\x18\x02 \x01(\bR\tunordered\"G\n" +
 	"\x13SubmitTasksResponse\x120\n" +
-	"\aresults\x18\x01 \x03(\v2\x16.umbra.v1.SubmitResultR\aresults\"v\n" +
+	"\aresults\x18\x01 \x03(\v2\x16.umbra.v1.SubmitResultR\aresults\"\x9b\x01\n" +
 	"\fSubmitResult\x12\"\n" +
 	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\"Q\n" +
+	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
+	"\rrequest_index\x18\x04 \x01(\x04R\frequestIndex\"\x12\n" +
+	"\x10GetRoutesRequest\"[\n" +
+	"\x11GetRoutesResponse\x12\x14\n" +
+	"\x05slots\x18\x01 \x03(\rR\x05slots\x12\x18\n" +
+	"\aleaders\x18\x02 \x03(\tR\aleaders\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\"Q\n" +
 	"\x0fPlanTaskRequest\x12&\n" +
 	"\x04spec\x18\x01 \x01(\v2\x12.umbra.v1.TaskSpecR\x04spec\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"w\n" +
@@ -1375,7 +1501,7 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x0e.umbra.v1.TaskR\x05tasks\x12$\n" +
-	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\xbd\x06\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\x83\a\n" +
 	"\vTaskService\x12G\n" +
 	"\n" +
 	"SubmitTask\x12\x1b.umbra.v1.SubmitTaskRequest\x1a\x1c.umbra.v1.SubmitTaskResponse\x12N\n" +
@@ -1390,7 +1516,8 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\rListDecisions\x12\x1e.umbra.v1.ListDecisionsRequest\x1a\x1f.umbra.v1.ListDecisionsResponse\x12D\n" +
 	"\tListTasks\x12\x1a.umbra.v1.ListTasksRequest\x1a\x1b.umbra.v1.ListTasksResponse\x12I\n" +
 	"\n" +
-	"WatchTasks\x12\x1b.umbra.v1.WatchTasksRequest\x1a\x1c.umbra.v1.WatchTasksResponse0\x01B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"WatchTasks\x12\x1b.umbra.v1.WatchTasksRequest\x1a\x1c.umbra.v1.WatchTasksResponse0\x01\x12D\n" +
+	"\tGetRoutes\x12\x1a.umbra.v1.GetRoutesRequest\x1a\x1b.umbra.v1.GetRoutesResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_task_service_proto_rawDescOnce sync.Once
@@ -1404,90 +1531,94 @@ func file_umbra_v1_task_service_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_task_service_proto_rawDescData
 }
 
-var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_umbra_v1_task_service_proto_goTypes = []any{
 	(*SubmitTaskRequest)(nil),     // 0: umbra.v1.SubmitTaskRequest
 	(*SubmitTaskResponse)(nil),    // 1: umbra.v1.SubmitTaskResponse
 	(*SubmitTasksRequest)(nil),    // 2: umbra.v1.SubmitTasksRequest
 	(*SubmitTasksResponse)(nil),   // 3: umbra.v1.SubmitTasksResponse
 	(*SubmitResult)(nil),          // 4: umbra.v1.SubmitResult
-	(*PlanTaskRequest)(nil),       // 5: umbra.v1.PlanTaskRequest
-	(*PlanTaskResponse)(nil),      // 6: umbra.v1.PlanTaskResponse
-	(*GetTaskRequest)(nil),        // 7: umbra.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 8: umbra.v1.GetTaskResponse
-	(*ExplainTaskRequest)(nil),    // 9: umbra.v1.ExplainTaskRequest
-	(*ExplainTaskResponse)(nil),   // 10: umbra.v1.ExplainTaskResponse
-	(*CancelTaskRequest)(nil),     // 11: umbra.v1.CancelTaskRequest
-	(*CancelTaskResponse)(nil),    // 12: umbra.v1.CancelTaskResponse
-	(*ApproveTaskRequest)(nil),    // 13: umbra.v1.ApproveTaskRequest
-	(*ApproveTaskResponse)(nil),   // 14: umbra.v1.ApproveTaskResponse
-	(*ListDecisionsRequest)(nil),  // 15: umbra.v1.ListDecisionsRequest
-	(*ListDecisionsResponse)(nil), // 16: umbra.v1.ListDecisionsResponse
-	(*TaskFilter)(nil),            // 17: umbra.v1.TaskFilter
-	(*ListTasksRequest)(nil),      // 18: umbra.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),     // 19: umbra.v1.ListTasksResponse
-	(*WatchTasksRequest)(nil),     // 20: umbra.v1.WatchTasksRequest
-	(*WatchTasksResponse)(nil),    // 21: umbra.v1.WatchTasksResponse
-	(*Commit)(nil),                // 22: umbra.v1.Commit
-	nil,                           // 23: umbra.v1.TaskFilter.LabelsEntry
-	(*TaskSpec)(nil),              // 24: umbra.v1.TaskSpec
-	(*Task)(nil),                  // 25: umbra.v1.Task
-	(*Decision)(nil),              // 26: umbra.v1.Decision
-	(*Segment)(nil),               // 27: umbra.v1.Segment
-	(TaskState)(0),                // 28: umbra.v1.TaskState
-	(Outcome)(0),                  // 29: umbra.v1.Outcome
-	(*timestamppb.Timestamp)(nil), // 30: google.protobuf.Timestamp
-	(*Cell)(nil),                  // 31: umbra.v1.Cell
+	(*GetRoutesRequest)(nil),      // 5: umbra.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),     // 6: umbra.v1.GetRoutesResponse
+	(*PlanTaskRequest)(nil),       // 7: umbra.v1.PlanTaskRequest
+	(*PlanTaskResponse)(nil),      // 8: umbra.v1.PlanTaskResponse
+	(*GetTaskRequest)(nil),        // 9: umbra.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),       // 10: umbra.v1.GetTaskResponse
+	(*ExplainTaskRequest)(nil),    // 11: umbra.v1.ExplainTaskRequest
+	(*ExplainTaskResponse)(nil),   // 12: umbra.v1.ExplainTaskResponse
+	(*CancelTaskRequest)(nil),     // 13: umbra.v1.CancelTaskRequest
+	(*CancelTaskResponse)(nil),    // 14: umbra.v1.CancelTaskResponse
+	(*ApproveTaskRequest)(nil),    // 15: umbra.v1.ApproveTaskRequest
+	(*ApproveTaskResponse)(nil),   // 16: umbra.v1.ApproveTaskResponse
+	(*ListDecisionsRequest)(nil),  // 17: umbra.v1.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil), // 18: umbra.v1.ListDecisionsResponse
+	(*TaskFilter)(nil),            // 19: umbra.v1.TaskFilter
+	(*ListTasksRequest)(nil),      // 20: umbra.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),     // 21: umbra.v1.ListTasksResponse
+	(*WatchTasksRequest)(nil),     // 22: umbra.v1.WatchTasksRequest
+	(*WatchTasksResponse)(nil),    // 23: umbra.v1.WatchTasksResponse
+	(*Commit)(nil),                // 24: umbra.v1.Commit
+	nil,                           // 25: umbra.v1.TaskFilter.LabelsEntry
+	(*TaskSpec)(nil),              // 26: umbra.v1.TaskSpec
+	(*Task)(nil),                  // 27: umbra.v1.Task
+	(*Decision)(nil),              // 28: umbra.v1.Decision
+	(*Segment)(nil),               // 29: umbra.v1.Segment
+	(TaskState)(0),                // 30: umbra.v1.TaskState
+	(Outcome)(0),                  // 31: umbra.v1.Outcome
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Cell)(nil),                  // 33: umbra.v1.Cell
 }
 var file_umbra_v1_task_service_proto_depIdxs = []int32{
-	24, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	25, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
+	26, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	27, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
 	0,  // 2: umbra.v1.SubmitTasksRequest.requests:type_name -> umbra.v1.SubmitTaskRequest
 	4,  // 3: umbra.v1.SubmitTasksResponse.results:type_name -> umbra.v1.SubmitResult
-	25, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
-	24, // 5: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	26, // 6: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
-	27, // 7: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
-	25, // 8: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
-	25, // 9: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
-	26, // 10: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
-	25, // 11: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
-	25, // 12: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
-	26, // 13: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
-	28, // 14: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
-	29, // 15: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
-	23, // 16: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
-	17, // 17: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	25, // 18: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
-	17, // 19: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	22, // 20: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
-	30, // 21: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
-	25, // 22: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
-	31, // 23: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
+	27, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
+	26, // 5: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	28, // 6: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
+	29, // 7: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
+	27, // 8: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
+	27, // 9: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
+	28, // 10: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
+	27, // 11: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
+	27, // 12: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
+	28, // 13: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
+	30, // 14: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
+	31, // 15: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
+	25, // 16: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
+	19, // 17: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	27, // 18: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
+	19, // 19: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	24, // 20: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
+	32, // 21: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
+	27, // 22: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
+	33, // 23: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
 	0,  // 24: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
 	2,  // 25: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
 	2,  // 26: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
-	5,  // 27: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
-	7,  // 28: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
-	9,  // 29: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
-	11, // 30: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
-	13, // 31: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
-	15, // 32: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
-	18, // 33: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
-	20, // 34: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
-	1,  // 35: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
-	3,  // 36: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
-	3,  // 37: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
-	6,  // 38: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
-	8,  // 39: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
-	10, // 40: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
-	12, // 41: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
-	14, // 42: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
-	16, // 43: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
-	19, // 44: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
-	21, // 45: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
-	35, // [35:46] is the sub-list for method output_type
-	24, // [24:35] is the sub-list for method input_type
+	7,  // 27: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
+	9,  // 28: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
+	11, // 29: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
+	13, // 30: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
+	15, // 31: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
+	17, // 32: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
+	20, // 33: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
+	22, // 34: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
+	5,  // 35: umbra.v1.TaskService.GetRoutes:input_type -> umbra.v1.GetRoutesRequest
+	1,  // 36: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
+	3,  // 37: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
+	3,  // 38: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
+	8,  // 39: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
+	10, // 40: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
+	12, // 41: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
+	14, // 42: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
+	16, // 43: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
+	18, // 44: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
+	21, // 45: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
+	23, // 46: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
+	6,  // 47: umbra.v1.TaskService.GetRoutes:output_type -> umbra.v1.GetRoutesResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -1506,7 +1637,7 @@ func file_umbra_v1_task_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_service_proto_rawDesc), len(file_umbra_v1_task_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	TaskService_ListDecisions_FullMethodName   = "/umbra.v1.TaskService/ListDecisions"
 	TaskService_ListTasks_FullMethodName       = "/umbra.v1.TaskService/ListTasks"
 	TaskService_WatchTasks_FullMethodName      = "/umbra.v1.TaskService/WatchTasks"
+	TaskService_GetRoutes_FullMethodName       = "/umbra.v1.TaskService/GetRoutes"
 )
 
 // TaskServiceClient is the client API for TaskService service.
@@ -41,7 +42,7 @@ const (
 type TaskServiceClient interface {
 	// SubmitTask returns the task with its committed decision. It is idempotent on request_id.
 	SubmitTask(ctx context.Context, in *SubmitTaskRequest, opts ...grpc.CallOption) (*SubmitTaskResponse, error)
-	// SubmitTasks answers each batch with one response, in order.
+	// SubmitTasks answers each batch with one response, in order, unless the batch is unordered.
 	SubmitTasks(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubmitTasksRequest, SubmitTasksResponse], error)
 	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
 	SubmitTaskBatch(ctx context.Context, in *SubmitTasksRequest, opts ...grpc.CallOption) (*SubmitTasksResponse, error)
@@ -58,6 +59,8 @@ type TaskServiceClient interface {
 	// WatchTasks streams committed changes without gaps or reordering. An
 	// expired cursor ends the stream with the code out_of_range.
 	WatchTasks(ctx context.Context, in *WatchTasksRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchTasksResponse], error)
+	// GetRoutes says which server decides a request without forwarding it. Any server takes any request.
+	GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error)
 }
 
 type taskServiceClient struct {
@@ -190,6 +193,16 @@ func (c *taskServiceClient) WatchTasks(ctx context.Context, in *WatchTasksReques
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type TaskService_WatchTasksClient = grpc.ServerStreamingClient[WatchTasksResponse]
 
+func (c *taskServiceClient) GetRoutes(ctx context.Context, in *GetRoutesRequest, opts ...grpc.CallOption) (*GetRoutesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetRoutesResponse)
+	err := c.cc.Invoke(ctx, TaskService_GetRoutes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TaskServiceServer is the server API for TaskService service.
 // All implementations must embed UnimplementedTaskServiceServer
 // for forward compatibility.
@@ -199,7 +212,7 @@ type TaskService_WatchTasksClient = grpc.ServerStreamingClient[WatchTasksRespons
 type TaskServiceServer interface {
 	// SubmitTask returns the task with its committed decision. It is idempotent on request_id.
 	SubmitTask(context.Context, *SubmitTaskRequest) (*SubmitTaskResponse, error)
-	// SubmitTasks answers each batch with one response, in order.
+	// SubmitTasks answers each batch with one response, in order, unless the batch is unordered.
 	SubmitTasks(grpc.BidiStreamingServer[SubmitTasksRequest, SubmitTasksResponse]) error
 	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
 	SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error)
@@ -216,6 +229,8 @@ type TaskServiceServer interface {
 	// WatchTasks streams committed changes without gaps or reordering. An
 	// expired cursor ends the stream with the code out_of_range.
 	WatchTasks(*WatchTasksRequest, grpc.ServerStreamingServer[WatchTasksResponse]) error
+	// GetRoutes says which server decides a request without forwarding it. Any server takes any request.
+	GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error)
 	mustEmbedUnimplementedTaskServiceServer()
 }
 
@@ -258,6 +273,9 @@ func (UnimplementedTaskServiceServer) ListTasks(context.Context, *ListTasksReque
 }
 func (UnimplementedTaskServiceServer) WatchTasks(*WatchTasksRequest, grpc.ServerStreamingServer[WatchTasksResponse]) error {
 	return status.Error(codes.Unimplemented, "method WatchTasks not implemented")
+}
+func (UnimplementedTaskServiceServer) GetRoutes(context.Context, *GetRoutesRequest) (*GetRoutesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRoutes not implemented")
 }
 func (UnimplementedTaskServiceServer) mustEmbedUnimplementedTaskServiceServer() {}
 func (UnimplementedTaskServiceServer) testEmbeddedByValue()                     {}
@@ -460,6 +478,24 @@ func _TaskService_WatchTasks_Handler(srv interface{}, stream grpc.ServerStream) 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type TaskService_WatchTasksServer = grpc.ServerStreamingServer[WatchTasksResponse]
 
+func _TaskService_GetRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRoutesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).GetRoutes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_GetRoutes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).GetRoutes(ctx, req.(*GetRoutesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TaskService_ServiceDesc is the grpc.ServiceDesc for TaskService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -502,6 +538,10 @@ var TaskService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListTasks",
 			Handler:    _TaskService_ListTasks_Handler,
+		},
+		{
+			MethodName: "GetRoutes",
+			Handler:    _TaskService_GetRoutes_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

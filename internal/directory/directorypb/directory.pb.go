@@ -53,8 +53,12 @@ type Directory struct {
 	AuthorityRevision uint64 `protobuf:"varint,13,opt,name=authority_revision,json=authorityRevision,proto3" json:"authority_revision,omitempty"`
 	// The shards among which artifacts are hashed. It is set once, by the first artifact.
 	ArtifactShards []uint32 `protobuf:"varint,14,rep,packed,name=artifact_shards,json=artifactShards,proto3" json:"artifact_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Increases by one with each change to slots.
+	SlotTableVersion uint64 `protobuf:"varint,15,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
+	// The previous version of slots, until the new homes have every request ID of the old ones.
+	PreviousSlots []uint32 `protobuf:"varint,16,rep,packed,name=previous_slots,json=previousSlots,proto3" json:"previous_slots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Directory) Reset() {
@@ -181,6 +185,20 @@ func (x *Directory) GetAuthorityRevision() uint64 {
 func (x *Directory) GetArtifactShards() []uint32 {
 	if x != nil {
 		return x.ArtifactShards
+	}
+	return nil
+}
+
+func (x *Directory) GetSlotTableVersion() uint64 {
+	if x != nil {
+		return x.SlotTableVersion
+	}
+	return 0
+}
+
+func (x *Directory) GetPreviousSlots() []uint32 {
+	if x != nil {
+		return x.PreviousSlots
 	}
 	return nil
 }
@@ -350,7 +368,7 @@ var File_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xa5\a\n" +
+	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xfa\a\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -366,7 +384,9 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x1ccertificate_lifetime_seconds\x18\v \x01(\x03R\x1acertificateLifetimeSeconds\x12Q\n" +
 	"\rrevoked_nodes\x18\f \x03(\v2,.umbra.directory.Directory.RevokedNodesEntryR\frevokedNodes\x12-\n" +
 	"\x12authority_revision\x18\r \x01(\x04R\x11authorityRevision\x12'\n" +
-	"\x0fartifact_shards\x18\x0e \x03(\rR\x0eartifactShards\x1a<\n" +
+	"\x0fartifact_shards\x18\x0e \x03(\rR\x0eartifactShards\x12,\n" +
+	"\x12slot_table_version\x18\x0f \x01(\x04R\x10slotTableVersion\x12%\n" +
+	"\x0eprevious_slots\x18\x10 \x03(\rR\rpreviousSlots\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +

@@ -43,6 +43,8 @@ const (
 	Refusal_REFUSAL_EXHAUSTED Refusal = 7
 	// The planner built a transaction that the ledger refused.
 	Refusal_REFUSAL_INTERNAL Refusal = 8
+	// The command was routed by a slot table older than the shard's slot fence.
+	Refusal_REFUSAL_STALE_ROUTE Refusal = 9
 )
 
 // Enum value maps for Refusal.
@@ -57,6 +59,7 @@ var (
 		6: "REFUSAL_INSUFFICIENT_COPIES",
 		7: "REFUSAL_EXHAUSTED",
 		8: "REFUSAL_INTERNAL",
+		9: "REFUSAL_STALE_ROUTE",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -68,6 +71,7 @@ var (
 		"REFUSAL_INSUFFICIENT_COPIES": 6,
 		"REFUSAL_EXHAUSTED":           7,
 		"REFUSAL_INTERNAL":            8,
+		"REFUSAL_STALE_ROUTE":         9,
 	}
 )
 
@@ -461,9 +465,11 @@ type SubmitCommand struct {
 	// If set, the home shard commits a pointer to this shard instead of deciding.
 	ForwardTo *uint32 `protobuf:"varint,4,opt,name=forward_to,json=forwardTo,proto3,oneof" json:"forward_to,omitempty"`
 	// If set, the home shard commits a pointer to this shard when it cannot start the task now.
-	OverflowTo    *uint32 `protobuf:"varint,5,opt,name=overflow_to,json=overflowTo,proto3,oneof" json:"overflow_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OverflowTo *uint32 `protobuf:"varint,5,opt,name=overflow_to,json=overflowTo,proto3,oneof" json:"overflow_to,omitempty"`
+	// The version of the slot table by which the command was routed.
+	SlotTableVersion uint64 `protobuf:"varint,6,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmitCommand) Reset() {
@@ -527,6 +533,13 @@ func (x *SubmitCommand) GetForwardTo() uint32 {
 func (x *SubmitCommand) GetOverflowTo() uint32 {
 	if x != nil && x.OverflowTo != nil {
 		return *x.OverflowTo
+	}
+	return 0
+}
+
+func (x *SubmitCommand) GetSlotTableVersion() uint64 {
+	if x != nil {
+		return x.SlotTableVersion
 	}
 	return 0
 }
@@ -1178,7 +1191,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xd7\x01\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x85\x02\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1187,7 +1200,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
 	"forward_to\x18\x04 \x01(\rH\x00R\tforwardTo\x88\x01\x01\x12$\n" +
 	"\voverflow_to\x18\x05 \x01(\rH\x01R\n" +
-	"overflowTo\x88\x01\x01B\r\n" +
+	"overflowTo\x88\x01\x01\x12,\n" +
+	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersionB\r\n" +
 	"\v_forward_toB\x0e\n" +
 	"\f_overflow_to\"U\n" +
 	"\x0eApproveCommand\x12'\n" +
@@ -1226,7 +1240,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
-	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object*\xe4\x01\n" +
+	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object*\xfd\x01\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1236,7 +1250,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x10REFUSAL_CONFLICT\x10\x05\x12\x1f\n" +
 	"\x1bREFUSAL_INSUFFICIENT_COPIES\x10\x06\x12\x15\n" +
 	"\x11REFUSAL_EXHAUSTED\x10\a\x12\x14\n" +
-	"\x10REFUSAL_INTERNAL\x10\bB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x10REFUSAL_INTERNAL\x10\b\x12\x17\n" +
+	"\x13REFUSAL_STALE_ROUTE\x10\tB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once

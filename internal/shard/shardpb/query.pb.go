@@ -50,6 +50,8 @@ type Query struct {
 	//	*Query_Audit
 	//	*Query_CellRecord
 	//	*Query_Account
+	//	*Query_Requests
+	//	*Query_SlotRequests
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -241,6 +243,24 @@ func (x *Query) GetAccount() string {
 	return ""
 }
 
+func (x *Query) GetRequests() *TaskKeys {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Requests); ok {
+			return x.Requests
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetSlotRequests() *SlotSet {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_SlotRequests); ok {
+			return x.SlotRequests
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -320,6 +340,16 @@ type Query_Account struct {
 	Account string `protobuf:"bytes,17,opt,name=account,proto3,oneof"`
 }
 
+type Query_Requests struct {
+	// tasks (live, finished or pointers): those that exist of these keys.
+	Requests *TaskKeys `protobuf:"bytes,18,opt,name=requests,proto3,oneof"`
+}
+
+type Query_SlotRequests struct {
+	// tasks (live, finished or pointers) whose request ID is in these slots; paged.
+	SlotRequests *SlotSet `protobuf:"bytes,19,opt,name=slot_requests,json=slotRequests,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -350,6 +380,99 @@ func (*Query_CellRecord) isQuery_Kind() {}
 
 func (*Query_Account) isQuery_Kind() {}
 
+func (*Query_Requests) isQuery_Kind() {}
+
+func (*Query_SlotRequests) isQuery_Kind() {}
+
+type TaskKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*ledgerpb.TaskKey    `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskKeys) Reset() {
+	*x = TaskKeys{}
+	mi := &file_shard_shardpb_query_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskKeys) ProtoMessage() {}
+
+func (x *TaskKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_shardpb_query_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskKeys.ProtoReflect.Descriptor instead.
+func (*TaskKeys) Descriptor() ([]byte, []int) {
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TaskKeys) GetKeys() []*ledgerpb.TaskKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type SlotSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Indexed by slot.
+	IsMember      []bool `protobuf:"varint,1,rep,packed,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlotSet) Reset() {
+	*x = SlotSet{}
+	mi := &file_shard_shardpb_query_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlotSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlotSet) ProtoMessage() {}
+
+func (x *SlotSet) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_shardpb_query_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlotSet.ProtoReflect.Descriptor instead.
+func (*SlotSet) Descriptor() ([]byte, []int) {
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SlotSet) GetIsMember() []bool {
+	if x != nil {
+		return x.IsMember
+	}
+	return nil
+}
+
 type ArtifactKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -360,7 +483,7 @@ type ArtifactKey struct {
 
 func (x *ArtifactKey) Reset() {
 	*x = ArtifactKey{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[1]
+	mi := &file_shard_shardpb_query_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +495,7 @@ func (x *ArtifactKey) String() string {
 func (*ArtifactKey) ProtoMessage() {}
 
 func (x *ArtifactKey) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[1]
+	mi := &file_shard_shardpb_query_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +508,7 @@ func (x *ArtifactKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactKey.ProtoReflect.Descriptor instead.
 func (*ArtifactKey) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{1}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ArtifactKey) GetTenant() string {
@@ -421,15 +544,17 @@ type QueryResult struct {
 	Usage         []*storepb.Usage      `protobuf:"bytes,11,rep,name=usage,proto3" json:"usage,omitempty"`
 	Audit         []*storepb.AuditEntry `protobuf:"bytes,12,rep,name=audit,proto3" json:"audit,omitempty"`
 	// What the tenant's tasks count against its quota, and what those that wait for quota would add.
-	Held          *ledgerpb.Quota `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
-	Waiting       *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Held    *ledgerpb.Quota `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
+	Waiting *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The shard creates no task for a server whose slot table is older than this version.
+	SlotFence     uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryResult) Reset() {
 	*x = QueryResult{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[2]
+	mi := &file_shard_shardpb_query_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -441,7 +566,7 @@ func (x *QueryResult) String() string {
 func (*QueryResult) ProtoMessage() {}
 
 func (x *QueryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[2]
+	mi := &file_shard_shardpb_query_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -454,7 +579,7 @@ func (x *QueryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResult.ProtoReflect.Descriptor instead.
 func (*QueryResult) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{2}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QueryResult) GetSequence() uint64 {
@@ -555,6 +680,13 @@ func (x *QueryResult) GetWaiting() *ledgerpb.Quota {
 	return nil
 }
 
+func (x *QueryResult) GetSlotFence() uint64 {
+	if x != nil {
+		return x.SlotFence
+	}
+	return 0
+}
+
 // CellSummary is a cell's record with the totals that other records imply.
 type CellSummary struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -574,7 +706,7 @@ type CellSummary struct {
 
 func (x *CellSummary) Reset() {
 	*x = CellSummary{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	mi := &file_shard_shardpb_query_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -586,7 +718,7 @@ func (x *CellSummary) String() string {
 func (*CellSummary) ProtoMessage() {}
 
 func (x *CellSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[3]
+	mi := &file_shard_shardpb_query_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -599,7 +731,7 @@ func (x *CellSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellSummary.ProtoReflect.Descriptor instead.
 func (*CellSummary) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{3}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellSummary) GetRecord() *ledgerpb.Cell {
@@ -664,7 +796,7 @@ type TimelineStep struct {
 
 func (x *TimelineStep) Reset() {
 	*x = TimelineStep{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[4]
+	mi := &file_shard_shardpb_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +808,7 @@ func (x *TimelineStep) String() string {
 func (*TimelineStep) ProtoMessage() {}
 
 func (x *TimelineStep) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[4]
+	mi := &file_shard_shardpb_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +821,7 @@ func (x *TimelineStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineStep.ProtoReflect.Descriptor instead.
 func (*TimelineStep) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{4}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TimelineStep) GetStart() int64 {
@@ -743,7 +875,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[5]
+	mi := &file_shard_shardpb_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +887,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[5]
+	mi := &file_shard_shardpb_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +900,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{5}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -812,7 +944,7 @@ type WatchResult struct {
 
 func (x *WatchResult) Reset() {
 	*x = WatchResult{}
-	mi := &file_shard_shardpb_query_proto_msgTypes[6]
+	mi := &file_shard_shardpb_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +956,7 @@ func (x *WatchResult) String() string {
 func (*WatchResult) ProtoMessage() {}
 
 func (x *WatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_shardpb_query_proto_msgTypes[6]
+	mi := &file_shard_shardpb_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +969,7 @@ func (x *WatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResult.ProtoReflect.Descriptor instead.
 func (*WatchResult) Descriptor() ([]byte, []int) {
-	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{6}
+	return file_shard_shardpb_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchResult) GetTransactions() []*ledgerpb.Transaction {
@@ -858,7 +990,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xc1\x04\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xb3\x05\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -879,11 +1011,17 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x05audit\x18\x0f \x01(\x03H\x00R\x05audit\x12!\n" +
 	"\vcell_record\x18\x10 \x01(\tH\x00R\n" +
 	"cellRecord\x12\x1a\n" +
-	"\aaccount\x18\x11 \x01(\tH\x00R\aaccountB\x06\n" +
-	"\x04kind\"9\n" +
+	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
+	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
+	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequestsB\x06\n" +
+	"\x04kind\"5\n" +
+	"\bTaskKeys\x12)\n" +
+	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
+	"\aSlotSet\x12\x1b\n" +
+	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xe4\x04\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x83\x05\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -899,7 +1037,9 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x05usage\x18\v \x03(\v2\x12.umbra.store.UsageR\x05usage\x12-\n" +
 	"\x05audit\x18\f \x03(\v2\x17.umbra.store.AuditEntryR\x05audit\x12'\n" +
 	"\x04held\x18\r \x01(\v2\x13.umbra.ledger.QuotaR\x04held\x12-\n" +
-	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\"\xa3\x02\n" +
+	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\x12\x1d\n" +
+	"\n" +
+	"slot_fence\x18\x0f \x01(\x04R\tslotFence\"\xa3\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -938,53 +1078,58 @@ func file_shard_shardpb_query_proto_rawDescGZIP() []byte {
 	return file_shard_shardpb_query_proto_rawDescData
 }
 
-var file_shard_shardpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_shard_shardpb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_shard_shardpb_query_proto_goTypes = []any{
 	(*Query)(nil),                // 0: umbra.shard.Query
-	(*ArtifactKey)(nil),          // 1: umbra.shard.ArtifactKey
-	(*QueryResult)(nil),          // 2: umbra.shard.QueryResult
-	(*CellSummary)(nil),          // 3: umbra.shard.CellSummary
-	(*TimelineStep)(nil),         // 4: umbra.shard.TimelineStep
-	(*WatchRequest)(nil),         // 5: umbra.shard.WatchRequest
-	(*WatchResult)(nil),          // 6: umbra.shard.WatchResult
-	(*ledgerpb.TaskKey)(nil),     // 7: umbra.ledger.TaskKey
-	(*storepb.TaskFilter)(nil),   // 8: umbra.store.TaskFilter
-	(*ledgerpb.Task)(nil),        // 9: umbra.ledger.Task
-	(*ledgerpb.Decision)(nil),    // 10: umbra.ledger.Decision
-	(*ledgerpb.Object)(nil),      // 11: umbra.ledger.Object
-	(*ledgerpb.Setting)(nil),     // 12: umbra.ledger.Setting
-	(*ledgerpb.Policy)(nil),      // 13: umbra.ledger.Policy
-	(*ledgerpb.Quota)(nil),       // 14: umbra.ledger.Quota
-	(*storepb.Usage)(nil),        // 15: umbra.store.Usage
-	(*storepb.AuditEntry)(nil),   // 16: umbra.store.AuditEntry
-	(*ledgerpb.Cell)(nil),        // 17: umbra.ledger.Cell
-	(*ledgerpb.Transaction)(nil), // 18: umbra.ledger.Transaction
+	(*TaskKeys)(nil),             // 1: umbra.shard.TaskKeys
+	(*SlotSet)(nil),              // 2: umbra.shard.SlotSet
+	(*ArtifactKey)(nil),          // 3: umbra.shard.ArtifactKey
+	(*QueryResult)(nil),          // 4: umbra.shard.QueryResult
+	(*CellSummary)(nil),          // 5: umbra.shard.CellSummary
+	(*TimelineStep)(nil),         // 6: umbra.shard.TimelineStep
+	(*WatchRequest)(nil),         // 7: umbra.shard.WatchRequest
+	(*WatchResult)(nil),          // 8: umbra.shard.WatchResult
+	(*ledgerpb.TaskKey)(nil),     // 9: umbra.ledger.TaskKey
+	(*storepb.TaskFilter)(nil),   // 10: umbra.store.TaskFilter
+	(*ledgerpb.Task)(nil),        // 11: umbra.ledger.Task
+	(*ledgerpb.Decision)(nil),    // 12: umbra.ledger.Decision
+	(*ledgerpb.Object)(nil),      // 13: umbra.ledger.Object
+	(*ledgerpb.Setting)(nil),     // 14: umbra.ledger.Setting
+	(*ledgerpb.Policy)(nil),      // 15: umbra.ledger.Policy
+	(*ledgerpb.Quota)(nil),       // 16: umbra.ledger.Quota
+	(*storepb.Usage)(nil),        // 17: umbra.store.Usage
+	(*storepb.AuditEntry)(nil),   // 18: umbra.store.AuditEntry
+	(*ledgerpb.Cell)(nil),        // 19: umbra.ledger.Cell
+	(*ledgerpb.Transaction)(nil), // 20: umbra.ledger.Transaction
 }
 var file_shard_shardpb_query_proto_depIdxs = []int32{
-	7,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
-	7,  // 1: umbra.shard.Query.decisions:type_name -> umbra.ledger.TaskKey
-	8,  // 2: umbra.shard.Query.tasks:type_name -> umbra.store.TaskFilter
-	1,  // 3: umbra.shard.Query.artifact:type_name -> umbra.shard.ArtifactKey
-	9,  // 4: umbra.shard.QueryResult.tasks:type_name -> umbra.ledger.Task
-	10, // 5: umbra.shard.QueryResult.decisions:type_name -> umbra.ledger.Decision
-	3,  // 6: umbra.shard.QueryResult.cells:type_name -> umbra.shard.CellSummary
-	11, // 7: umbra.shard.QueryResult.objects:type_name -> umbra.ledger.Object
-	12, // 8: umbra.shard.QueryResult.settings:type_name -> umbra.ledger.Setting
-	13, // 9: umbra.shard.QueryResult.policy:type_name -> umbra.ledger.Policy
-	14, // 10: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
-	15, // 11: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
-	16, // 12: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
-	14, // 13: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
-	14, // 14: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
-	17, // 15: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
-	4,  // 16: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
-	8,  // 17: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
-	18, // 18: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 0: umbra.shard.Query.task:type_name -> umbra.ledger.TaskKey
+	9,  // 1: umbra.shard.Query.decisions:type_name -> umbra.ledger.TaskKey
+	10, // 2: umbra.shard.Query.tasks:type_name -> umbra.store.TaskFilter
+	3,  // 3: umbra.shard.Query.artifact:type_name -> umbra.shard.ArtifactKey
+	1,  // 4: umbra.shard.Query.requests:type_name -> umbra.shard.TaskKeys
+	2,  // 5: umbra.shard.Query.slot_requests:type_name -> umbra.shard.SlotSet
+	9,  // 6: umbra.shard.TaskKeys.keys:type_name -> umbra.ledger.TaskKey
+	11, // 7: umbra.shard.QueryResult.tasks:type_name -> umbra.ledger.Task
+	12, // 8: umbra.shard.QueryResult.decisions:type_name -> umbra.ledger.Decision
+	5,  // 9: umbra.shard.QueryResult.cells:type_name -> umbra.shard.CellSummary
+	13, // 10: umbra.shard.QueryResult.objects:type_name -> umbra.ledger.Object
+	14, // 11: umbra.shard.QueryResult.settings:type_name -> umbra.ledger.Setting
+	15, // 12: umbra.shard.QueryResult.policy:type_name -> umbra.ledger.Policy
+	16, // 13: umbra.shard.QueryResult.quotas:type_name -> umbra.ledger.Quota
+	17, // 14: umbra.shard.QueryResult.usage:type_name -> umbra.store.Usage
+	18, // 15: umbra.shard.QueryResult.audit:type_name -> umbra.store.AuditEntry
+	16, // 16: umbra.shard.QueryResult.held:type_name -> umbra.ledger.Quota
+	16, // 17: umbra.shard.QueryResult.waiting:type_name -> umbra.ledger.Quota
+	19, // 18: umbra.shard.CellSummary.record:type_name -> umbra.ledger.Cell
+	6,  // 19: umbra.shard.CellSummary.timeline:type_name -> umbra.shard.TimelineStep
+	10, // 20: umbra.shard.WatchRequest.tasks:type_name -> umbra.store.TaskFilter
+	20, // 21: umbra.shard.WatchResult.transactions:type_name -> umbra.ledger.Transaction
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_shard_shardpb_query_proto_init() }
@@ -1008,6 +1153,8 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Audit)(nil),
 		(*Query_CellRecord)(nil),
 		(*Query_Account)(nil),
+		(*Query_Requests)(nil),
+		(*Query_SlotRequests)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1015,7 +1162,7 @@ func file_shard_shardpb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_shardpb_query_proto_rawDesc), len(file_shard_shardpb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
