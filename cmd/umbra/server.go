@@ -43,6 +43,7 @@ JSON lines on standard error.`,
 	addServerDirectoryFlags(command, &config)
 	flags := command.Flags()
 	flags.StringVar(&config.ListenAddress, "listen", "", "`host:port` to listen on (default: the server's address in the cluster)")
+	flags.Var(newBytesValue(&config.FeedBytes), "watch-history", "size of each shard's past commits from which a watch can resume (default: 512MiB)")
 	flags.StringVar(&faultSocket, "fault-socket", "", "`path` of a Unix socket through which tests inject faults")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	return command

@@ -59,7 +59,7 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
 	}
 	accepted := &acceptedTransfer{route: route}
-	err = c.transport.Accept(context.WithValue(a.ctx, acceptedTransferKey{}, accepted), route.SourceCell, meteredConnection{connection, c})
+	err = c.transport.Accept(context.WithValue(a.ctx, acceptedTransferKey{}, accepted), route.SourceCell, meteredConnection{a.Injector.WrapTransfer(connection), c})
 	c.update(func(int64) {
 		switch id := uint64(accepted.access.Object); {
 		case accepted.access.Write:
@@ -123,5 +123,9 @@ func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, 
 			return nil, err
 		}
 	}
-	return peer.Handshake(ctx, meteredConnection{raw, c}, c.agent.Credentials, c.name, target.Name)
+	connection, err := peer.Handshake(ctx, meteredConnection{raw, c}, c.agent.Credentials, c.name, target.Name)
+	if err != nil {
+		return nil, err
+	}
+	return c.agent.Injector.WrapTransfer(connection), nil
 }

@@ -14,11 +14,16 @@ import (
 )
 
 // request is the only message that a controller sends on a connection. The
-// injector answers with an empty object once it is in force. For a breakpoint
+// injector answers with its Counters once it is in force. For a breakpoint
 // it then sends a Move, and holds the point until the connection closes.
 type request struct {
 	State      *State `json:"state,omitempty"`
 	Breakpoint Point  `json:"breakpoint,omitempty"`
+}
+
+// Counters shows that a fault has taken effect. They run from the start of the process.
+type Counters struct {
+	CorruptedWrites int64 `json:"corrupted_writes"`
 }
 
 // Listen returns an injector that is controlled through a Unix socket at
@@ -71,12 +76,14 @@ func (i *Injector) serveRequest(conn net.Conn) {
 	encoder := json.NewEncoder(conn)
 	if received.State != nil {
 		i.SetState(*received.State)
-		_ = encoder.Encode(struct{}{}) // A controller that misses the answer reports it.
+	}
+	if received.Breakpoint == "" {
+		_ = encoder.Encode(i.getCounters()) // A controller that misses the answer reports it.
 		return
 	}
 	added := i.addBreakpoint(received.Breakpoint)
 	defer i.releaseBreakpoint(received.Breakpoint, added)
-	_ = encoder.Encode(struct{}{})
+	_ = encoder.Encode(i.getCounters())
 	go func() {
 		select {
 		case move := <-added.reached:
@@ -103,11 +110,20 @@ type Controller struct{ SocketPath string }
 
 // SetState replaces the faults in force. A restarted process begins with none.
 func (c Controller) SetState(ctx context.Context, state State) error {
-	conn, _, err := c.sendRequest(ctx, request{State: &state})
+	conn, _, err := c.sendRequest(ctx, request{State: &state}, new(Counters))
 	if err != nil {
 		return err
 	}
 	return conn.Close()
+}
+
+// ReadCounters returns the process's counters.
+func (c Controller) ReadCounters(ctx context.Context) (counters Counters, err error) {
+	conn, _, err := c.sendRequest(ctx, request{}, &counters)
+	if err != nil {
+		return counters, err
+	}
+	return counters, conn.Close()
 }
 
 // FindProcessID returns the ID of the process that listens on the socket, even if it is paused.
@@ -137,7 +153,7 @@ type Breakpoint struct {
 
 // SetBreakpoint returns once the breakpoint is in force.
 func (c Controller) SetBreakpoint(ctx context.Context, point Point) (*Breakpoint, error) {
-	conn, decoder, err := c.sendRequest(ctx, request{Breakpoint: point})
+	conn, decoder, err := c.sendRequest(ctx, request{Breakpoint: point}, new(Counters))
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +170,7 @@ func (b *Breakpoint) Wait() (Move, error) {
 // Release removes the breakpoint and lets the process continue.
 func (b *Breakpoint) Release() { b.conn.Close() }
 
-func (c Controller) sendRequest(ctx context.Context, sent request) (net.Conn, *json.Decoder, error) {
+func (c Controller) sendRequest(ctx context.Context, sent request, answer *Counters) (net.Conn, *json.Decoder, error) {
 	conn, err := withShortPath(c.SocketPath, func(path string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "unix", path)
 	})
@@ -164,7 +180,7 @@ func (c Controller) sendRequest(ctx context.Context, sent request) (net.Conn, *j
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	decoder := json.NewDecoder(conn)
 	if err = json.NewEncoder(conn).Encode(sent); err == nil {
-		err = decoder.Decode(new(struct{}))
+		err = decoder.Decode(answer)
 	}
 	if err != nil {
 		conn.Close()

@@ -28,6 +28,8 @@ type State struct {
 	SyncDelay time.Duration `json:"sync_delay,omitempty"`
 	// DiskFull makes disk writes fail with ENOSPC.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// CorruptTransfers damages the data on the connections of WrapTransfer.
+	CorruptTransfers bool `json:"corrupt_transfers,omitempty"`
 }
 
 // stateVersion is an immutable State whose channel closes when it is replaced.
@@ -40,6 +42,8 @@ type stateVersion struct {
 type Injector struct {
 	current  atomic.Pointer[stateVersion]
 	listener net.Listener
+	// bulkWriteCount counts the writes of chunks while State.CorruptTransfers is set.
+	bulkWriteCount atomic.Int64
 
 	mutex       sync.Mutex
 	breakpoints map[Point][]*breakpoint

@@ -43,7 +43,7 @@ func (f *activeFault) isDown() bool {
 	case scenario.ActionCorrupt:
 		return f.keepsProcessDead()
 	}
-	return f.Action != scenario.ActionRollback
+	return f.Action != scenario.ActionRollback && f.Action != scenario.ActionCorruptTransfer
 }
 
 // faultSet holds the active faults. Faults may overlap on one process, so none
@@ -152,6 +152,23 @@ func (s *faultSet) end(ctx context.Context, active *activeFault) {
 	})
 	s.printNote("end of %s %s", active.Action, describeTarget(active))
 	s.recordFault(record, active.processes...)
+	if active.Action == scenario.ActionCorruptTransfer {
+		s.requireCorruptedWrites(ctx, active)
+	}
+}
+
+// requireCorruptedWrites fails a run in which the fault had no effect, since such a run shows nothing.
+func (s *faultSet) requireCorruptedWrites(ctx context.Context, active *activeFault) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), controlTimeout)
+	defer cancel()
+	var writeCount int64
+	for _, process := range active.processes {
+		counters, _ := process.GetController().ReadCounters(ctx) // A dead process counts as 0.
+		writeCount += counters.CorruptedWrites
+	}
+	if s.printNote("%s has sent %d corrupt batches of chunks", active.Target, writeCount); writeCount == 0 {
+		s.addError(fmt.Errorf("%s sent no chunk during the fault %s, so none was corrupted", active.Target, active.Action))
+	}
 }
 
 func (s *faultSet) removeFault(active *activeFault) {
@@ -239,6 +256,7 @@ func mergeStates(faults []*activeFault) fault.State {
 		state.BlockInbound = state.BlockInbound || isIsolation && active.Direction != scenario.DirectionOutbound
 		state.BlockOutbound = state.BlockOutbound || isIsolation && active.Direction != scenario.DirectionInbound
 		state.DiskFull = state.DiskFull || active.Action == scenario.ActionFullDisk
+		state.CorruptTransfers = state.CorruptTransfers || active.Action == scenario.ActionCorruptTransfer
 		state.SyncDelay += scenario.ToDuration(active.DelaySeconds)
 		state.ClockOffset += scenario.ToDuration(active.OffsetSeconds)
 	}

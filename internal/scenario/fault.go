@@ -14,6 +14,8 @@ const (
 	ActionWipe = "wipe"
 	// ActionCorrupt flips bytes of a cell's stored chunks or of a server's log.
 	ActionCorrupt = "corrupt"
+	// ActionCorruptTransfer flips bytes of the chunks that the target sends, where TLS cannot notice it.
+	ActionCorruptTransfer = "corrupt_transfer"
 	// ActionRollback copies the target's disk at At. After ForSeconds it kills
 	// the target and restarts it from that copy.
 	ActionRollback = "rollback"
@@ -70,7 +72,7 @@ type Fault struct {
 func (f *Fault) validate(fleet *Fleet) error {
 	errs := []error{
 		checkChoice("action", f.Action, ActionKill, ActionPause, ActionIsolate, ActionWipe,
-			ActionCorrupt, ActionRollback, ActionSlowDisk, ActionFullDisk, ActionClockOffset),
+			ActionCorrupt, ActionCorruptTransfer, ActionRollback, ActionSlowDisk, ActionFullDisk, ActionClockOffset),
 		f.validateTarget(fleet),
 		checkRange("for_seconds", getOrDefault(f.ForSeconds, 0), 0, maxSeconds),
 		checkRange("delay_seconds", f.DelaySeconds, 0, maxSeconds),

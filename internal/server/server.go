@@ -59,6 +59,8 @@ type Config struct {
 	ListenAddress string
 	// Listener, if set, replaces ListenAddress.
 	Listener net.Listener
+	// FeedBytes bounds each shard's change feed, from which watches resume. The default is store.DefaultFeedBytes.
+	FeedBytes int64
 	// Injector, if set, injects faults into connections, the clock and the disk.
 	Injector *fault.Injector
 	// Logger defaults to slog.Default().
