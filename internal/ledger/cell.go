@@ -17,26 +17,28 @@ type Cell struct {
 	Timeline timeline.Timeline
 	// JobCount is the number of instances on the cell.
 	JobCount int
+	// MoveCount is the number of tasks that are moving from or to the cell.
+	MoveCount int
 	// ReservedMemory sums the memory of the instances on the cell and moving to it.
 	ReservedMemory int64
 	// ReservedStorage sums the storage of the objects of which the cell is a replica.
 	ReservedStorage int64
 
-	tasks   sortedRecords[*ledgerpb.Task]
-	objects sortedRecords[*ledgerpb.Object]
+	state              *State
+	taskIDs, objectIDs idSet
 }
 
 // Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
-func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] { return slices.Values(c.tasks.records) }
+func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] { return readRecords(c.taskIDs, c.state.Task) }
 
 // TaskCount returns the number of tasks that Tasks yields.
-func (c *Cell) TaskCount() int { return len(c.tasks.records) }
+func (c *Cell) TaskCount() int { return len(c.taskIDs) }
 
 // Objects yields, in order of id, the objects of which this cell is a replica.
-func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return slices.Values(c.objects.records) }
+func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objectIDs, c.state.Object) }
 
 // ObjectCount returns the number of objects that Objects yields.
-func (c *Cell) ObjectCount() int { return len(c.objects.records) }
+func (c *Cell) ObjectCount() int { return len(c.objectIDs) }
 
 // IsEvacuating reports whether jobs and copies must leave the cell.
 func IsEvacuating(cell *ledgerpb.Cell) bool {
@@ -89,6 +91,9 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
 		return
 	}
+	if task.Move != nil {
+		c.MoveCount += int(sign)
+	}
 	c.ReservedMemory += sign * task.Spec.MemoryBytes
 	if task.Cell == c.Record.Name {
 		c.JobCount += int(sign)
@@ -104,25 +109,30 @@ func (c *Cell) rebuildTimeline() {
 	}
 }
 
-// sortedRecords is a small set of records in order of id.
-type sortedRecords[R any] struct {
-	ids     []uint64
-	records []R
-}
+// idSet is a small set of ids in ascending order.
+type idSet []uint64
 
-func (s *sortedRecords[R]) put(id uint64, record R) {
-	index, found := slices.BinarySearch(s.ids, id)
-	if found {
-		s.records[index] = record
-		return
+func (s *idSet) add(id uint64) {
+	// A new record has the highest id, and a search would miss the cache several times.
+	if len(*s) == 0 || id > (*s)[len(*s)-1] {
+		*s = append(*s, id)
+	} else if index, found := slices.BinarySearch(*s, id); !found {
+		*s = slices.Insert(*s, index, id)
 	}
-	s.ids = slices.Insert(s.ids, index, id)
-	s.records = slices.Insert(s.records, index, record)
 }
 
-func (s *sortedRecords[R]) remove(id uint64) {
-	if index, found := slices.BinarySearch(s.ids, id); found {
-		s.ids = slices.Delete(s.ids, index, index+1)
-		s.records = slices.Delete(s.records, index, index+1)
+func (s *idSet) remove(id uint64) {
+	if index, found := slices.BinarySearch(*s, id); found {
+		*s = slices.Delete(*s, index, index+1)
+	}
+}
+
+func readRecords[R any](ids idSet, read func(id uint64) R) iter.Seq[R] {
+	return func(yield func(R) bool) {
+		for _, id := range ids {
+			if !yield(read(id)) {
+				return
+			}
+		}
 	}
 }

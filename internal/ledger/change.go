@@ -20,6 +20,8 @@ type Replacement[R any] struct {
 type Change struct {
 	// Transaction is nil in the result of Revert.
 	Transaction *ledgerpb.Transaction
+	// Encoded is the encoding of Transaction. The log, the store and the live tasks all copy from it.
+	Encoded []byte
 
 	Tasks    []Replacement[ledgerpb.Task]
 	Cells    []Replacement[ledgerpb.Cell]
@@ -36,7 +38,12 @@ type Change struct {
 // Apply checks the transaction against the invariants and applies it. On
 // error, the state is unchanged.
 func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
-	change := s.describeChange(transaction)
+	return s.ApplyEncoded(transaction, encodeTransaction(transaction))
+}
+
+// ApplyEncoded is Apply for a caller that has decoded transaction from encoded.
+func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) (*Change, error) {
+	change := s.describeChange(transaction, encoded)
 	if err := s.checkRecords(change); err != nil {
 		return nil, err
 	}
@@ -52,7 +59,7 @@ func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
 // Load installs stored records without checks, and adopts the transaction's
 // sequence and time. A cell must be loaded with or before the tasks and objects that name it.
 func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
-	change := s.describeChange(transaction)
+	change := s.describeChange(transaction, encodeTransaction(transaction))
 	s.install(change)
 	s.sequence, s.time = transaction.Sequence, transaction.Time
 	return change
@@ -69,6 +76,11 @@ func (s *State) Revert(change *Change) *Change {
 		Settings: invert(change.Settings),
 		Policy:   Replacement[ledgerpb.Policy]{change.Policy.New, change.Policy.Old},
 	}
+	restored := &ledgerpb.Transaction{}
+	for _, task := range inverse.Tasks {
+		restored.Tasks = append(restored.Tasks, cmp.Or(task.New, &ledgerpb.Task{}))
+	}
+	inverse.Encoded = encodeTransaction(restored)
 	s.install(inverse)
 	s.sequence, s.time = change.previousSequence, change.previousTime
 	// Time moves back, so the timelines that Apply trimmed need their earlier steps again.
@@ -84,10 +96,10 @@ func invert[R any](replacements []Replacement[R]) []Replacement[R] {
 	return inverse
 }
 
-func (s *State) describeChange(transaction *ledgerpb.Transaction) *Change {
-	change := &Change{Transaction: transaction, previousSequence: s.sequence, previousTime: s.time}
+func (s *State) describeChange(transaction *ledgerpb.Transaction, encoded []byte) *Change {
+	change := &Change{Transaction: transaction, Encoded: encoded, previousSequence: s.sequence, previousTime: s.time}
 	change.Tasks = pairRecords(transaction.Tasks, func(task *ledgerpb.Task) (*ledgerpb.Task, bool) {
-		return s.tasks[task.Id], !IsFinished(task)
+		return s.tasks.peek(task.Id), !IsFinished(task)
 	})
 	change.Cells = pairRecords(transaction.Cells, func(record *ledgerpb.Cell) (*ledgerpb.Cell, bool) {
 		if cell := s.cells[record.Name]; cell != nil {
@@ -130,8 +142,9 @@ func (s *State) install(change *Change) {
 	for _, cell := range change.Cells {
 		s.putCell(cell)
 	}
+	encodedTasks := change.ScanTasks()
 	for _, task := range change.Tasks {
-		s.replaceTask(task)
+		s.replaceTask(task, encodedTasks.ScanNext())
 	}
 	for _, object := range change.Objects {
 		s.replaceObject(object)
@@ -170,7 +183,7 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 	}
 	cell := s.cells[record.Name]
 	if cell == nil {
-		cell = &Cell{Timeline: timeline.New()}
+		cell = &Cell{Timeline: timeline.New(), state: s}
 		s.cells[record.Name] = cell
 		s.sortedCells.Set(record.Name, cell)
 	}
@@ -189,27 +202,23 @@ func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {
 	}
 }
 
-func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
+func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], encoded []byte) {
 	old, task := replacement.Old, replacement.New
 	s.visitTaskCells(old, func(cell *Cell) {
 		cell.countTask(old, -1)
 		if name := cell.Record.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
-			cell.tasks.remove(old.Id)
+			cell.taskIDs.remove(old.Id)
 		}
 	})
 	s.visitTaskCells(task, func(cell *Cell) {
 		cell.countTask(task, 1)
-		cell.tasks.put(task.Id, task)
+		cell.taskIDs.add(task.Id)
 	})
 	switch {
 	case task != nil:
-		s.tasks[task.Id] = task
-		if old == nil {
-			s.taskIDs[tenantKey{task.Tenant, task.RequestId}] = task.Id
-		}
+		s.tasks.put(task, encoded)
 	case old != nil:
-		delete(s.tasks, old.Id)
-		delete(s.taskIDs, tenantKey{old.Tenant, old.RequestId})
+		s.tasks.remove(old)
 	}
 }
 
@@ -219,13 +228,13 @@ func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 		cell := s.cells[replica.Cell]
 		cell.ReservedStorage -= old.ReservedBytes
 		if FindReplica(object, replica.Cell) == nil {
-			cell.objects.remove(old.Id)
+			cell.objectIDs.remove(old.Id)
 		}
 	}
 	for _, replica := range object.GetReplicas() {
 		cell := s.cells[replica.Cell]
 		cell.ReservedStorage += object.ReservedBytes
-		cell.objects.put(object.Id, object)
+		cell.objectIDs.add(object.Id)
 	}
 	switch {
 	case object != nil:

@@ -221,7 +221,7 @@ func TestApplyChecksInvariants(t *testing.T) {
 
 // describeState prints everything that later transactions can observe.
 func describeState(s *State) string {
-	text := fmt.Sprintln(s.Sequence(), s.Time(), s.durableCellCount, len(s.taskIDs), s.Tasks(), s.Objects())
+	text := fmt.Sprintln(s.Sequence(), s.Time(), s.durableCellCount, s.tasks.byRequest.Count(), s.Tasks(), s.Objects())
 	for cell := range s.Cells("") {
 		steps := slices.Clone(cell.Timeline.Steps(s.Time()))
 		steps[0].Start = s.Time()

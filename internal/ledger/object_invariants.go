@@ -39,7 +39,7 @@ func (s *State) checkObject(transaction *ledgerpb.Transaction, old, object *ledg
 func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Object]) error {
 	old, object := replacement.Old, replacement.New
 	if object == nil {
-		if HasData(s.tasks[old.Id].GetCheckpoint().GetContent()) {
+		if HasData(s.tasks.peek(old.Id).GetCheckpoint().GetContent()) {
 			return fmt.Errorf("object %d is deleted while its task is unfinished: %w", old.Id, ErrInsufficientCopies)
 		}
 		return nil

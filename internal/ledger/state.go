@@ -6,7 +6,8 @@
 // and the transaction, so every replica accepts and refuses the same ones.
 //
 // The package is pure: it has no I/O, clock or goroutine, and no result depends
-// on map order. Records are immutable, and may be shared between goroutines.
+// on map order. Records are immutable, and may be shared between goroutines. Two
+// reads of one task may return different pointers.
 package ledger
 
 import (
@@ -24,8 +25,7 @@ type State struct {
 	sequence uint64
 	time     int64
 
-	tasks       map[uint64]*ledgerpb.Task
-	taskIDs     map[tenantKey]uint64
+	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
 	artifactIDs map[tenantKey]uint64
 	cells       map[string]*Cell
@@ -45,8 +45,6 @@ type tenantKey struct{ tenant, name string }
 // NewState returns the state before the first transaction.
 func NewState() *State {
 	return &State{
-		tasks:             map[uint64]*ledgerpb.Task{},
-		taskIDs:           map[tenantKey]uint64{},
 		objects:           map[uint64]*ledgerpb.Object{},
 		artifactIDs:       map[tenantKey]uint64{},
 		cells:             map[string]*Cell{},
@@ -63,18 +61,29 @@ func (s *State) Sequence() uint64 { return s.sequence }
 func (s *State) Time() int64 { return s.time }
 
 // Task returns the unfinished task with the given id, or nil.
-func (s *State) Task(id uint64) *ledgerpb.Task { return s.tasks[id] }
+func (s *State) Task(id uint64) *ledgerpb.Task { return s.tasks.get(id) }
 
 // FindTask returns the tenant's unfinished task with the given requestID, or nil.
 func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {
-	return s.tasks[s.taskIDs[tenantKey{tenant, requestID}]]
+	return s.tasks.find(tenant, requestID)
 }
 
 // TaskCount returns the number of unfinished tasks.
-func (s *State) TaskCount() int { return len(s.tasks) }
+func (s *State) TaskCount() int { return s.tasks.byID.Count() }
 
-// Tasks returns the unfinished tasks in order of id. It sorts them on each call.
-func (s *State) Tasks() []*ledgerpb.Task { return sortByID(s.tasks) }
+// ScanTasks yields the unfinished tasks in order of id, and decodes one at a time. The state must not change meanwhile.
+func (s *State) ScanTasks() iter.Seq[*ledgerpb.Task] {
+	return func(yield func(*ledgerpb.Task) bool) {
+		for _, id := range s.tasks.listIDs() {
+			if !yield(s.tasks.peek(id)) {
+				return
+			}
+		}
+	}
+}
+
+// Tasks returns what ScanTasks yields.
+func (s *State) Tasks() []*ledgerpb.Task { return slices.Collect(s.ScanTasks()) }
 
 // Object returns the object with the given id, or nil.
 func (s *State) Object(id uint64) *ledgerpb.Object { return s.objects[id] }
@@ -85,7 +94,13 @@ func (s *State) FindArtifact(tenant, name string) *ledgerpb.Object {
 }
 
 // Objects returns the objects in order of id. It sorts them on each call.
-func (s *State) Objects() []*ledgerpb.Object { return sortByID(s.objects) }
+func (s *State) Objects() []*ledgerpb.Object {
+	sorted := make([]*ledgerpb.Object, 0, len(s.objects))
+	for _, id := range slices.Sorted(maps.Keys(s.objects)) {
+		sorted = append(sorted, s.objects[id])
+	}
+	return sorted
+}
 
 // Cell returns the cell with the given name, or nil.
 func (s *State) Cell(name string) *Cell { return s.cells[name] }
@@ -117,13 +132,4 @@ func ascendValues[V any](tree *btree.Map[string, V], from string) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		tree.Ascend(from, func(_ string, value V) bool { return yield(value) })
 	}
-}
-
-// sortByID sorts the keys, because comparing records would miss the cache each time.
-func sortByID[R any](records map[uint64]R) []R {
-	sorted := make([]R, 0, len(records))
-	for _, id := range slices.Sorted(maps.Keys(records)) {
-		sorted = append(sorted, records[id])
-	}
-	return sorted
 }

@@ -56,17 +56,22 @@ type scratch struct {
 func New(state *ledger.State) *Planner {
 	p := &Planner{state: state, fleet: newFleet(), tenants: newTenantIndex(), backlog: newBacklog()}
 	p.custodian = newCustodian(p)
-	existing := &ledger.Change{}
+	cells, objects := &ledger.Change{}, &ledger.Change{}
 	for cell := range state.Cells("") {
-		existing.Cells = append(existing.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
+		cells.Cells = append(cells.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
 	}
-	for _, task := range state.Tasks() {
-		existing.Tasks = append(existing.Tasks, ledger.Replacement[ledgerpb.Task]{New: task})
+	p.Observe(cells)
+	for task := range state.ScanTasks() {
+		p.Observe(&ledger.Change{Tasks: []ledger.Replacement[ledgerpb.Task]{{New: task}}})
 	}
 	for _, object := range state.Objects() {
-		existing.Objects = append(existing.Objects, ledger.Replacement[ledgerpb.Object]{New: object})
+		objects.Objects = append(objects.Objects, ledger.Replacement[ledgerpb.Object]{New: object})
 	}
-	p.Observe(existing)
+	p.Observe(objects)
+	// The last leader may have left any object in need of repair.
+	for _, object := range objects.Objects {
+		p.custodian.repairs.schedule(object.New.Id, 0)
+	}
 	return p
 }
 

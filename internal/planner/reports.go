@@ -108,6 +108,7 @@ func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
 		return
 	}
+	p.effort += cell.TaskCount()
 	for _, old := range slices.Collect(cell.Tasks()) {
 		if ledger.IsStarted(old) && old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
 			task := copyTask(old)

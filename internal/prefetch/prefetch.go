@@ -28,12 +28,9 @@ func Slice[T any](elements []T) Sink {
 	return readLines(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 }
 
-// String reads the first cache line of text.
+// String reads each cache line of text.
 func String(text string) Sink {
-	if text == "" {
-		return 0
-	}
-	return Sink(text[0])
+	return readLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 }
 
 // readLines may read a field that another goroutine writes, such as a message's

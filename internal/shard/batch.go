@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -18,20 +17,21 @@ const BatchFormatVersion = 1
 // targetBatchBytes is the size at which a batch takes no more transactions.
 const targetBatchBytes = 1 << 20
 
-// encodeBatch encodes the transactions of a nonempty prefix of changes, and returns its length.
+// batchTransactionsField is the number of storepb.Batch.Transactions.
+const batchTransactionsField protowire.Number = 3
+
+// encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the length of that prefix.
 func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCount int, err error) {
-	const headerBytes = 2 + 1 + 10
-	batch := &storepb.Batch{FormatVersion: BatchFormatVersion, Term: term}
-	size := headerBytes
-	for _, change := range changes {
-		batch.Transactions = append(batch.Transactions, change.Transaction)
-		if size += 1 + protowire.SizeBytes(proto.Size(change.Transaction)); size >= targetBatchBytes {
-			break
-		}
+	header, err := (&storepb.Batch{FormatVersion: BatchFormatVersion, Term: term}).MarshalVT()
+	size := len(header)
+	for ; changeCount < len(changes) && size < targetBatchBytes; changeCount++ {
+		size += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(len(changes[changeCount].Encoded))
 	}
-	options := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}
-	data, err = options.MarshalAppend(make([]byte, 0, size), batch)
-	return data, len(batch.Transactions), err
+	data = append(make([]byte, 0, size), header...)
+	for _, change := range changes[:changeCount] {
+		data = protowire.AppendBytes(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), change.Encoded)
+	}
+	return data, changeCount, err
 }
 
 // applyEntry applies a committed entry and releases its effects. The leader has
@@ -39,7 +39,7 @@ func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCoun
 func (c *Core) applyEntry(event consensus.Event) (err error) {
 	var changes []*ledger.Change
 	if c.isLeader() && event.Term == c.leadership.Term && len(event.Data) > 0 {
-		changes = c.pipeline.proposer.takeCommitted(event.Data)
+		changes = c.pipeline.takeCommitted(event.Data)
 	}
 	if changes == nil && (event.Term != c.leadership.Term || len(event.Data) > 0) {
 		c.stepDown()
@@ -74,7 +74,7 @@ func (c *Core) applyEntry(event consensus.Event) (err error) {
 // skipping it would drop a decision that may have been acknowledged.
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	batch := &storepb.Batch{}
-	if err := proto.Unmarshal(event.Data, batch); err != nil {
+	if err := batch.UnmarshalVT(event.Data); err != nil {
 		return nil, err
 	}
 	if batch.FormatVersion != BatchFormatVersion {
@@ -86,11 +86,12 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		return nil, nil
 	}
 	changes := make([]*ledger.Change, len(batch.Transactions))
+	encodedTransactions := ledger.FieldScanner{Data: event.Data, Number: batchTransactionsField}
 	for index, transaction := range batch.Transactions {
 		if index%ledger.PrefetchCount == 0 {
 			c.prefetchTransactions(batch.Transactions[index:min(index+ledger.PrefetchCount, len(changes))])
 		}
-		change, err := c.state.Apply(transaction)
+		change, err := c.state.ApplyEncoded(transaction, encodedTransactions.ScanNext())
 		if err != nil {
 			return nil, err
 		}

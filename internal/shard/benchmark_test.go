@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
@@ -47,15 +46,6 @@ func measureThreadTime(run func()) time.Duration {
 	return time.Duration(end.Nano() - start.Nano())
 }
 
-// runOnAnotherThread returns the CPU time that the calling thread spent waiting.
-func runOnAnotherThread(run func()) time.Duration {
-	return measureThreadTime(func() {
-		var worker sync.WaitGroup
-		worker.Go(run)
-		worker.Wait()
-	})
-}
-
 // BenchmarkCore measures the serial part of a shard, which bounds its rate. In
 // virtual time, 4,000 cells get 100 tasks a millisecond, each of which runs for
 // about 2 s and reports its exit.
@@ -72,7 +62,6 @@ func BenchmarkCore(b *testing.B) {
 		follower.log.events = append(follower.log.events, follower.makeEntry(leader.log.term, data))
 	}
 	agent := leader.leadCells(cellCount)
-	leader.runInBackground = func(propose func()) { leaderTime -= runOnAnotherThread(propose) }
 	random := rand.New(rand.NewPCG(1, 1))
 	tenants := rand.NewZipf(random, 1.01, 1, 2999)
 	exits := map[int64][]*agentpb.NumberedReport{}

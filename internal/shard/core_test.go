@@ -118,7 +118,7 @@ func TestOutdatedLookupNeverRepeatsAFinishedTask(t *testing.T) {
 			f.log.now += maintenanceInterval
 			f.step()
 		}
-		if trimCount == 3 && len(f.finished.byKey) > 0 {
+		if trimCount == 3 && f.finished.byRequest.Count() > 0 {
 			t.Error("the finished task was never trimmed")
 		}
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
@@ -16,8 +17,9 @@ import (
 // the ledger, this set and the lookup cover every request ID.
 type finishedTasks struct {
 	floor uint64
-	byKey map[store.RequestKey]*ledgerpb.Task
-	order fifo[finishedTask]
+	// byRequest holds the tasks of order, under the hash of their key.
+	byRequest hashindex.Table[*ledgerpb.Task]
+	order     fifo[finishedTask]
 	// nextFloor is the store's sequence at the last trim. Lagging by one trim
 	// keeps valid the lookups that are on their way to Submit.
 	nextFloor uint64
@@ -26,31 +28,37 @@ type finishedTasks struct {
 }
 
 type finishedTask struct {
-	sequence uint64
-	task     *ledgerpb.Task
+	sequence, hash uint64
+	task           *ledgerpb.Task
 }
 
 func newFinishedTasks(sequence uint64) finishedTasks {
-	return finishedTasks{floor: sequence, nextFloor: sequence, byKey: map[store.RequestKey]*ledgerpb.Task{}}
-}
-
-func getTaskKey(task *ledgerpb.Task) store.RequestKey {
-	return store.RequestKey{Tenant: task.Tenant, RequestID: task.RequestId}
+	return finishedTasks{floor: sequence, nextFloor: sequence}
 }
 
 func (f *finishedTasks) add(transaction *ledgerpb.Transaction) {
 	for _, task := range transaction.Tasks {
 		if ledger.IsFinished(task) {
-			f.byKey[getTaskKey(task)] = task
-			f.order.push(finishedTask{transaction.Sequence, task})
+			hash := ledger.HashRequest(task.Tenant, task.RequestId)
+			f.byRequest.Insert(hash, task)
+			f.order.push(finishedTask{transaction.Sequence, hash, task})
 		}
 	}
 }
 
-func (f *finishedTasks) remove(task *ledgerpb.Task) {
-	if key := getTaskKey(task); f.byKey[key] == task {
-		delete(f.byKey, key)
-	}
+// find returns the last task with the given key, or nil.
+func (f *finishedTasks) find(key store.RequestKey) (last *ledgerpb.Task) {
+	f.byRequest.Find(ledger.HashRequest(key.Tenant, key.RequestID), func(task *ledgerpb.Task) bool {
+		if task.Tenant == key.Tenant && task.RequestId == key.RequestID && task.Id > last.GetId() {
+			last = task
+		}
+		return false
+	})
+	return last
+}
+
+func (f *finishedTasks) remove(finished finishedTask) {
+	f.byRequest.Delete(finished.hash, func(task *ledgerpb.Task) bool { return task == finished.task })
 }
 
 func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) }
@@ -58,7 +66,7 @@ func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) 
 // discardAfter forgets the tasks of reverted transactions.
 func (f *finishedTasks) discardAfter(sequence uint64) {
 	for f.order.count() > 0 && f.order.list()[f.order.count()-1].sequence > sequence {
-		f.remove(f.order.popLast().task)
+		f.remove(f.order.popLast())
 	}
 }
 
@@ -71,7 +79,7 @@ func (f *finishedTasks) trim(writtenSequence uint64) {
 	}
 	f.floor, f.nextFloor = max(f.floor, floor), writtenSequence
 	for f.order.count() > 0 && f.order.list()[0].sequence <= f.floor {
-		f.remove(f.order.pop().task)
+		f.remove(f.order.pop())
 	}
 }
 
@@ -106,7 +114,7 @@ func (c *Core) findFinishedTask(queued queuedCommand) (*ledgerpb.Task, error) {
 	if key == (store.RequestKey{}) {
 		return nil, nil
 	}
-	task := c.finished.byKey[key]
+	task := c.finished.find(key)
 	if lookup := queued.call.lookup; task == nil && lookup != nil && lookup.Sequence >= c.finished.floor {
 		task = lookup.Tasks[queued.index]
 	} else if task == nil {

@@ -4,7 +4,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
-	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
 // prefetchCommands loads what the next commands will read; see package prefetch.
@@ -25,11 +24,14 @@ func (c *Core) prefetchCommands(chunk []queuedCommand) {
 			}
 		}
 	}
+	hashes := make([]uint64, 0, ledger.PrefetchCount)
 	for _, submit := range submits {
-		sink += prefetch.Struct(c.state.FindTask(submit.Tenant, submit.RequestId))
-		sink += prefetch.Struct(c.finished.byKey[store.RequestKey{Tenant: submit.Tenant, RequestID: submit.RequestId}])
+		hashes = append(hashes, ledger.HashRequest(submit.Tenant, submit.RequestId))
 	}
-	c.prefetchSink = sink + c.state.PrefetchTasks(taskIDs)
+	for _, hash := range hashes {
+		sink += c.finished.byRequest.Prefetch(hash)
+	}
+	c.prefetchSink = sink + c.state.PrefetchSubmissions(hashes) + c.state.PrefetchTasks(taskIDs)
 }
 
 // prefetchTransactions loads what applying the next transactions will read.

@@ -170,6 +170,7 @@ func summarizeCell(cell *ledger.Cell, now int64, stepCount int) *shardpb.CellSum
 	summary := &shardpb.CellSummary{
 		Record:          cell.Record,
 		JobCount:        uint32(cell.JobCount),
+		MoveCount:       uint32(cell.MoveCount),
 		ObjectCount:     uint32(cell.ObjectCount()),
 		ReservedStorage: cell.ReservedStorage,
 		ReservedMemory:  cell.ReservedMemory,
@@ -180,11 +181,6 @@ func summarizeCell(cell *ledger.Cell, now int64, stepCount int) *shardpb.CellSum
 			PowerLimit: step.Limit.Power, HeatLimit: step.Limit.Heat,
 			ReservedPower: step.Reserved.Power, ReservedHeat: step.Reserved.Heat,
 		})
-	}
-	for task := range cell.Tasks() {
-		if task.Move != nil {
-			summary.MoveCount++
-		}
 	}
 	return summary
 }

@@ -55,7 +55,7 @@ func BenchmarkStore(b *testing.B) {
 			sequence++
 			transaction := &ledgerpb.Transaction{Sequence: sequence, Time: now, Tasks: []*ledgerpb.Task{task}}
 			batch.Transactions = append(batch.Transactions, transaction)
-			commit.Changes = append(commit.Changes, &ledger.Change{Transaction: transaction, Tasks: []ledger.Replacement[ledgerpb.Task]{{Old: old}}})
+			commit.Changes = append(commit.Changes, &ledger.Change{Transaction: transaction, Encoded: must(transaction.MarshalVT()), Tasks: []ledger.Replacement[ledgerpb.Task]{{Old: old}}})
 		}
 		keys := make([]RequestKey, tasksPerEntry)
 		for index := range keys {

@@ -4,23 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
-)
-
-// Field numbers through which a task's encoding is found in a batch's, which saves encoding it again.
-const (
-	batchTransactionsField protowire.Number = 3
-	transactionTasksField  protowire.Number = 3
 )
 
 // rowBuffer collects the rows of one write. It sorts them, because Pebble's
@@ -83,26 +74,20 @@ func (b *rowBuffer) moveTo(batch *pebble.Batch) error {
 	return err
 }
 
-func (w *writer) addCommit(commit Commit) error {
+func (w *writer) addCommit(commit Commit) {
 	w.progress.Index, w.progress.Term = commit.Position.Index, commit.Position.Term
 	if len(commit.Changes) == 0 {
-		return nil
+		return
 	}
-	encodedBatch := fieldScanner{data: commit.Data}
 	for _, change := range commit.Changes {
-		transaction := change.Transaction
-		encodedTransaction := fieldScanner{data: encodedBatch.scanField(batchTransactionsField)}
+		transaction, encodedTasks := change.Transaction, change.ScanTasks()
 		for index, task := range transaction.Tasks {
-			w.addTask(change.Tasks[index].Old, task, encodedTransaction.scanField(transactionTasksField), transaction.Time)
-		}
-		if err := cmp.Or(encodedBatch.err, encodedTransaction.err); err != nil {
-			return fmt.Errorf("transaction %d: %w", transaction.Sequence, err)
+			w.addTask(change.Tasks[index].Old, task, encodedTasks.ScanNext(), transaction.Time)
 		}
 		w.addOtherRecords(change)
 		w.progress.Sequence, w.progress.Time = transaction.Sequence, transaction.Time
 	}
 	w.addToFeed(commit.Data)
-	return nil
 }
 
 func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64) {
@@ -154,29 +139,5 @@ func (w *writer) addObject(object *ledgerpb.Object, replacement ledger.Replaceme
 		w.rows.delete(makeNameKey(tableArtifacts, old.Tenant, old.Name))
 	} else if old == nil && replacement.New.GetName() != "" {
 		w.rows.put(makeNameKey(tableArtifacts, object.Tenant, object.Name), binary.BigEndian.AppendUint64(nil, object.Id))
-	}
-}
-
-// fieldScanner walks the fields of an encoded message.
-type fieldScanner struct {
-	data []byte
-	err  error
-}
-
-// scanField returns the content of the next length-delimited field with the given number.
-func (f *fieldScanner) scanField(expected protowire.Number) []byte {
-	for {
-		number, wireType, length := protowire.ConsumeField(f.data)
-		if length < 0 {
-			f.err = errors.Join(fmt.Errorf("field %d is missing", expected), protowire.ParseError(length))
-			return nil
-		}
-		field := f.data[:length]
-		f.data = f.data[length:]
-		if number == expected && wireType == protowire.BytesType {
-			_, _, tagLength := protowire.ConsumeTag(field)
-			content, _ := protowire.ConsumeBytes(field[tagLength:])
-			return content
-		}
 	}
 }

@@ -179,9 +179,7 @@ func (w *writer) write(commits []Commit) error {
 	batch := w.db.NewBatch(pebble.WithMaxRetainedSizeBytes(flushBytes))
 	defer batch.Close()
 	for _, commit := range commits {
-		if err := w.addCommit(commit); err != nil {
-			return err
-		}
+		w.addCommit(commit)
 	}
 	if err := w.trimFeed(batch); err != nil {
 		return err

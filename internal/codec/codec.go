@@ -1,0 +1,55 @@
+// Package codec replaces gRPC's protobuf codec, in a process that imports it,
+// with one that uses generated code for the messages that have it. buf.gen.yaml
+// lists those. The wire format is the same.
+package codec
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+func init() { encoding.RegisterCodecV2(codec{encoding.GetCodecV2(proto.Name)}) }
+
+// codec falls back to gRPC's own, which it embeds.
+type codec struct{ encoding.CodecV2 }
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+func (c codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return c.CodecV2.Marshal(value)
+	}
+	var buffer mem.Buffer
+	if size := message.SizeVT(); mem.IsBelowBufferPoolingThreshold(size) {
+		buffer = make(mem.SliceBuffer, size)
+	} else {
+		buffer = mem.NewBuffer(mem.DefaultBufferPool().Get(size), mem.DefaultBufferPool())
+	}
+	if _, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {
+		buffer.Free()
+		return nil, err
+	}
+	return mem.BufferSlice{buffer}, nil
+}
+
+// Unmarshal uses generated code only for messages that a server wrote, because
+// that code checks neither that strings are UTF-8 nor how deeply messages nest.
+func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	switch value.(type) {
+	case *umbrav1.SubmitTaskResponse, *umbrav1.SubmitTasksResponse, *agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
+		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+		defer buffer.Free()
+		return value.(generatedMessage).UnmarshalVT(buffer.ReadOnlyData())
+	}
+	return c.CodecV2.Unmarshal(data, value)
+}

@@ -1,0 +1,91 @@
+package codec
+
+import (
+	"testing"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	_ "github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+// makeValue returns a nonzero value for field. A message is empty.
+func makeValue(field protoreflect.FieldDescriptor, empty protoreflect.Value) protoreflect.Value {
+	if field.Message() != nil {
+		return empty
+	}
+	switch empty.Interface().(type) {
+	case bool:
+		return protoreflect.ValueOf(true)
+	case int32:
+		return protoreflect.ValueOf(int32(-7))
+	case int64:
+		return protoreflect.ValueOf(int64(-7))
+	case uint32:
+		return protoreflect.ValueOf(uint32(300))
+	case uint64:
+		return protoreflect.ValueOf(uint64(300))
+	case float32:
+		return protoreflect.ValueOf(float32(1.5))
+	case float64:
+		return protoreflect.ValueOf(1.5)
+	case string:
+		return protoreflect.ValueOf("text")
+	case []byte:
+		return protoreflect.ValueOf([]byte{1})
+	}
+	return protoreflect.ValueOfEnum(1)
+}
+
+func setField(message protoreflect.Message, field protoreflect.FieldDescriptor) {
+	switch {
+	case field.IsMap():
+		entries := message.Mutable(field).Map()
+		entries.Set(makeValue(field.MapKey(), field.MapKey().Default()).MapKey(), makeValue(field.MapValue(), entries.NewValue()))
+	case field.IsList():
+		list := message.Mutable(field).List()
+		list.Append(makeValue(field, list.NewElement()))
+	default:
+		message.Set(field, makeValue(field, message.NewField(field)))
+	}
+}
+
+// Generated code that is older than its message would drop a new field without an error.
+func TestGeneratedCodeCoversEveryField(t *testing.T) {
+	fieldCount := 0
+	protoregistry.GlobalTypes.RangeMessages(func(messageType protoreflect.MessageType) bool {
+		if _, isGenerated := messageType.New().Interface().(generatedMessage); !isGenerated {
+			return true
+		}
+		for index := range messageType.Descriptor().Fields().Len() {
+			field, expected, actual := messageType.Descriptor().Fields().Get(index), messageType.New(), messageType.New().Interface()
+			setField(expected, field)
+			data, err := encoding.GetCodecV2("proto").Marshal(expected.Interface())
+			if err == nil {
+				err = actual.(generatedMessage).UnmarshalVT(data.Materialize())
+			}
+			if err != nil || !proto.Equal(actual, expected.Interface()) {
+				t.Errorf("%s decodes as %v with error %v, expected %v; run buf generate", field.FullName(), actual, err, expected)
+			}
+			fieldCount++
+		}
+		return true
+	})
+	if fieldCount == 0 {
+		t.Fatal("no message has generated code")
+	}
+}
+
+func TestRequestWithInvalidUTF8IsRefused(t *testing.T) {
+	data, err := (&umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{RequestId: "\xff"}}}).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := encoding.GetCodecV2("proto").Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &umbrav1.SubmitTasksRequest{}); err == nil {
+		t.Error("Unmarshal error = nil, expected a refusal of invalid UTF-8")
+	}
+}

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// transactionTasksField is the number of ledgerpb.Transaction.Tasks.
+const transactionTasksField protowire.Number = 3
+
+// FieldScanner finds the encodings of the elements of a repeated message field
+// in the encoding of their parent, which saves encoding them again.
+type FieldScanner struct {
+	// Data is what remains of a valid encoding.
+	Data   []byte
+	Number protowire.Number
+}
+
+// ScanNext returns the encoding of the next element, or nil after the last.
+func (f *FieldScanner) ScanNext() []byte {
+	for {
+		number, wireType, tagLength := protowire.ConsumeTag(f.Data)
+		if tagLength < 0 {
+			return nil
+		}
+		value := f.Data[tagLength:]
+		valueLength := protowire.ConsumeFieldValue(number, wireType, value)
+		if valueLength < 0 {
+			return nil
+		}
+		if f.Data = value[valueLength:]; number == f.Number && wireType == protowire.BytesType {
+			element, _ := protowire.ConsumeBytes(value)
+			return element
+		}
+	}
+}
+
+// ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
+func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
+
+func encodeTransaction(transaction *ledgerpb.Transaction) []byte {
+	encoded, err := transaction.MarshalVT()
+	if err != nil {
+		// The generated code has no check that could fail.
+		panic(fmt.Sprintf("encode transaction %d: %v", transaction.Sequence, err))
+	}
+	return encoded
+}

@@ -1,0 +1,144 @@
+package ledger
+
+import (
+	"fmt"
+	"hash/maphash"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// maxDecodedTasks bounds the cache of decoded records, each of which takes about 900 bytes.
+const maxDecodedTasks = 1 << 16
+
+// taskTable holds the unfinished tasks, encoded as they are in the log.
+//
+// A decoded task is nine objects with pointers, and marking millions of those
+// takes the garbage collector seconds. An encoded one is a quarter of the size,
+// and one object that the collector does not scan. Most tasks are read only
+// once, when they exit. Those that the planner reads again stay decoded in a cache.
+type taskTable struct {
+	byID hashindex.Table[taskEntry]
+	// byRequest holds each task's id under HashRequest.
+	byRequest hashindex.Table[uint64]
+	// decodedCount counts the entries with a decoded record, and evictedPartition is where they were last dropped.
+	decodedCount     int
+	evictedPartition int
+}
+
+type taskEntry struct {
+	encoded []byte
+	decoded *ledgerpb.Task
+}
+
+// requestSeed keeps clients from choosing request IDs that collide. As with the seed of a Go map, no result depends on it.
+var requestSeed = maphash.MakeSeed()
+
+// HashRequest returns a hash of a task's key that is valid within this process.
+func HashRequest(tenant, requestID string) uint64 {
+	return hashindex.HashNumber(maphash.String(requestSeed, tenant)) ^ maphash.String(requestSeed, requestID)
+}
+
+func (t *taskTable) findEntry(id uint64) *taskEntry {
+	return t.byID.Find(hashindex.HashNumber(id), nil)
+}
+
+// get returns the task with the given id, or nil, and caches it.
+func (t *taskTable) get(id uint64) *ledgerpb.Task {
+	entry := t.findEntry(id)
+	if entry == nil {
+		return nil
+	}
+	if entry.decoded == nil {
+		for t.decodedCount >= maxDecodedTasks {
+			t.evictPartition()
+		}
+		entry.decoded = decodeTask(entry.encoded)
+		t.decodedCount++
+	}
+	return entry.decoded
+}
+
+// peek is get for a task that is unlikely to be read again.
+func (t *taskTable) peek(id uint64) *ledgerpb.Task {
+	entry := t.findEntry(id)
+	switch {
+	case entry == nil:
+		return nil
+	case entry.decoded != nil:
+		return entry.decoded
+	}
+	return decodeTask(entry.encoded)
+}
+
+func (t *taskTable) evictPartition() {
+	t.evictedPartition = (t.evictedPartition + 1) % hashindex.PartitionCount
+	for entry := range t.byID.ScanPartition(t.evictedPartition) {
+		t.evictEntry(entry)
+	}
+}
+
+func (t *taskTable) evictEntry(entry *taskEntry) {
+	if entry.decoded != nil {
+		entry.decoded = nil
+		t.decodedCount--
+	}
+}
+
+// find returns the task with the given key, or nil.
+func (t *taskTable) find(tenant, requestID string) *ledgerpb.Task {
+	var task *ledgerpb.Task
+	t.byRequest.Find(HashRequest(tenant, requestID), func(id uint64) bool {
+		if candidate := t.peek(id); candidate.Tenant == tenant && candidate.RequestId == requestID {
+			task = candidate
+		}
+		return task != nil
+	})
+	return task
+}
+
+// put adds or replaces task, and copies its encoding.
+func (t *taskTable) put(task *ledgerpb.Task, encoded []byte) {
+	entry := t.findEntry(task.Id)
+	if entry == nil {
+		t.byID.Insert(hashindex.HashNumber(task.Id), taskEntry{encoded: slices.Clone(encoded)})
+		t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
+		return
+	}
+	if entry.encoded = slices.Clone(encoded); entry.decoded != nil {
+		entry.decoded = task
+	}
+}
+
+func (t *taskTable) remove(task *ledgerpb.Task) {
+	t.evictEntry(t.findEntry(task.Id))
+	t.byID.Delete(hashindex.HashNumber(task.Id), nil)
+	t.byRequest.Delete(HashRequest(task.Tenant, task.RequestId), func(id uint64) bool { return id == task.Id })
+}
+
+// listIDs returns the ids in ascending order.
+func (t *taskTable) listIDs() []uint64 {
+	ids := make([]uint64, 0, t.byRequest.Count())
+	for partitionIndex := range hashindex.PartitionCount {
+		for id := range t.byRequest.ScanPartition(partitionIndex) {
+			ids = append(ids, *id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// decodeTask allocates the parts that every unfinished task has together.
+func decodeTask(encoded []byte) *ledgerpb.Task {
+	parts := &struct {
+		task     ledgerpb.Task
+		spec     ledgerpb.Spec
+		decision ledgerpb.Decision
+	}{}
+	parts.task.Spec, parts.task.Decision = &parts.spec, &parts.decision
+	if err := parts.task.UnmarshalVT(encoded); err != nil {
+		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
+	}
+	return &parts.task
+}
