@@ -26,7 +26,7 @@ func TestResubmissionReturnsTaskOnlyForEqualSpec(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	first, sequence := s.submit("a", 120, minute, hour), s.state.Sequence()
 
-	expectEqual(t, "task of an equal spec", s.submit("a", 120, minute, hour), first)
+	expectEqual(t, "task of an equal spec", s.submit("a", 120, minute, hour).String(), first.String())
 	expectEqual(t, "refusal of another spec",
 		s.tryCommand(newSubmitCommand("a", s.newSpec(121, minute, hour))).Refusal, pb.Refusal_REFUSAL_ALREADY_EXISTS)
 	expectEqual(t, "sequence", s.state.Sequence(), sequence)

@@ -30,7 +30,7 @@ func TestNothingIsVisibleBeforeItsCommit(t *testing.T) {
 		t.Fatal("a reply, a read, a schedule or the feed showed an uncommitted task")
 	}
 	f.commitProposal()
-	if !first.isDone || !duplicate.isDone || duplicate.results[0].Task != first.results[0].Task || !isSeen || !isReadDone {
+	if !first.isDone || !duplicate.isDone || !proto.Equal(duplicate.results[0].Task, first.results[0].Task) || !isSeen || !isReadDone {
 		t.Errorf("first = %v, duplicate = %v, read saw the task = %t, read is done = %t", first, duplicate, isSeen, isReadDone)
 	}
 	if updates := agent.takeUpdates(); len(updates) != 1 || len(updates[0].Tasks) != 1 {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -53,7 +55,7 @@ func TestUpdatesReproduceTheCommittedSchedule(t *testing.T) {
 		for cell := range f.state.Cells("") {
 			actual := schedules[cell.Record.Name]
 			expected := makeFullUpdate(cell, 0).Tasks
-			if isSettled && (len(actual) != len(expected) || slices.ContainsFunc(expected, func(task *ledgerpb.Task) bool { return actual[task.Id] != task })) {
+			if isSettled && (len(actual) != len(expected) || slices.ContainsFunc(expected, func(task *ledgerpb.Task) bool { return !proto.Equal(actual[task.Id], task) })) {
 				t.Fatalf("step %d: %s has tasks %v, expected %v", step, cell.Record.Name, slices.Sorted(maps.Keys(actual)), expected)
 			}
 		}

@@ -487,6 +487,11 @@ func (m *SubmitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlotTableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotTableVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.OverflowTo != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OverflowTo))
 		i--
@@ -1389,6 +1394,9 @@ func (m *SubmitCommand) SizeVT() (n int) {
 	}
 	if m.OverflowTo != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.OverflowTo))
+	}
+	if m.SlotTableVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotTableVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2607,6 +2615,25 @@ func (m *SubmitCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OverflowTo = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlotTableVersion", wireType)
+			}
+			m.SlotTableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlotTableVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
