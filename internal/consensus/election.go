@@ -35,7 +35,9 @@ type election struct {
 	// challengeDeadline, if not zero, is when a suspected leader must have been heard.
 	challengeDeadline time.Duration
 	formerLeader      string
-	campaignAt        time.Duration
+	// ignoredPreVote is the latest one that arrived while this replica still had a leader.
+	ignoredPreVote *raftpb.Message
+	campaignAt     time.Duration
 	// preVoteInterval and voteTimeout grow with each failed attempt.
 	preVoteInterval time.Duration
 	voteTimeout     time.Duration
@@ -67,10 +69,16 @@ func (n *Node) tickElection() {
 	}
 }
 
-// abandonLeader ends the leader's lease on this replica, so that it grants pre-votes.
+// abandonLeader ends the leader's lease on this replica, so that it grants pre-votes,
+// including one from a peer that noticed the failure a moment earlier.
 func (n *Node) abandonLeader() {
+	preVote := n.election.ignoredPreVote
 	_ = n.raft.ForgetLeader() // fails only for a leader
 	n.advance()
+	if preVote != nil {
+		n.stepRaft(preVote)
+		n.adjustCampaignTime(preVote)
+	}
 	n.campaignIfDue()
 }
 
@@ -130,24 +138,29 @@ func (n *Node) campaignIfDue() {
 	_ = n.raft.Campaign() // Raft declines while a membership change is unapplied
 }
 
-// deferToCandidate postpones this replica's campaign while a peer's may succeed.
-func (n *Node) deferToCandidate(request *raftpb.Message) {
-	var delay time.Duration
+// adjustCampaignTime postpones this replica's campaign while a peer's may succeed, and
+// skips the turn of a peer whose log is too short.
+func (n *Node) adjustCampaignTime(request *raftpb.Message) {
+	election := &n.election
+	isLogShorter := Position{Index: request.GetIndex(), Term: request.GetLogTerm()}.isBefore(n.last)
 	switch request.GetType() {
 	case raftpb.MsgPreVote:
-		// Bounded by the rank, so that a hopeless candidate cannot postpone others forever.
-		if n.election.preVoteInterval == 0 && n.election.campaignAt < n.uptime+n.computeRankInterval() {
-			n.election.preVoteInterval = TickInterval
-			delay = n.computeRankInterval()
+		// Only once, so that a hopeless candidate cannot postpone others forever.
+		interval := n.computeRankInterval()
+		if election.preVoteInterval != 0 || election.campaignAt > n.uptime+interval {
+			return
+		}
+		if election.preVoteInterval = TickInterval; isLogShorter {
+			election.campaignAt = n.uptime
+			n.campaignIfDue()
+		} else {
+			election.campaignAt = n.uptime + interval
 		}
 	case raftpb.MsgVote:
 		if n.raft.BasicStatus().GetVote() == request.GetFrom() {
 			n.advance()
-			delay = n.extendVoteTimeout()
+			election.campaignAt = max(election.campaignAt, n.uptime+n.extendVoteTimeout())
 		}
-	}
-	if delay > 0 && !(Position{Index: request.GetIndex(), Term: request.GetLogTerm()}).isBefore(n.last) {
-		n.election.campaignAt = max(n.election.campaignAt, n.uptime+delay)
 	}
 }
 
@@ -268,7 +281,7 @@ func (n *Node) observeRaftState(ready raft.Ready) {
 		return
 	}
 	election := &n.election
-	election.grants, election.challengeDeadline = nil, 0
+	election.grants, election.challengeDeadline, election.ignoredPreVote = nil, 0, nil
 	switch {
 	case n.leader != "":
 		election.preVoteInterval, election.voteTimeout, election.campaignAt = 0, 0, math.MaxInt64

@@ -29,13 +29,17 @@ func newManualGroup(t *testing.T, names ...string) *manualGroup {
 		g.startNode(name)
 	}
 	for range 100 {
-		g.now += TickInterval
-		for _, name := range names {
-			g.nodes[name].Tick()
-		}
+		g.tickNodes()
 		g.deliverMessages(func(Message) bool { return true })
 	}
 	return g
+}
+
+func (g *manualGroup) tickNodes() {
+	g.now += TickInterval
+	for _, name := range g.names {
+		g.nodes[name].Tick()
+	}
 }
 
 func (g *manualGroup) startNode(name string) {
@@ -106,10 +110,7 @@ func TestLeaderDoesNotSpinOnShrunkenLog(t *testing.T) {
 	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
 	appendCount := 0
 	for range tickCount {
-		g.now += TickInterval
-		for _, name := range g.names {
-			g.nodes[name].Tick()
-		}
+		g.tickNodes()
 		g.deliverMessages(func(message Message) bool {
 			if message.To == "c" && message.Raft.GetType() == raftpb.MsgApp {
 				appendCount++
@@ -120,5 +121,33 @@ func TestLeaderDoesNotSpinOnShrunkenLog(t *testing.T) {
 	}
 	if appendCount == 0 || appendCount > maxAppendCount {
 		t.Errorf("appendCount = %d in %d ticks, expected 1 to %d", appendCount, tickCount, maxAppendCount)
+	}
+}
+
+func isAwayFromA(message Message) bool { return message.To != "a" && message.From != "a" }
+
+// TestPreVoteBeforeResetIsAnswered has b's pre-vote reach c before c's own connection
+// to the leader is reset. No tick follows, so b cannot repeat the pre-vote.
+func TestPreVoteBeforeResetIsAnswered(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	for _, step := range []struct{ reporter, expectedLeader string }{{"b", "a"}, {"c", "b"}} {
+		g.nodes[step.reporter].ReportPeerDown("a")
+		g.deliverMessages(isAwayFromA)
+		if leader := g.nodes["c"].Leader(); leader != step.expectedLeader {
+			t.Fatalf("after the reset on %s, the leader of c = %q, expected %s", step.reporter, leader, step.expectedLeader)
+		}
+	}
+}
+
+// TestCandidateWithShorterLogLosesItsTurn elects c, whose rank is second, without a tick.
+func TestCandidateWithShorterLogLosesItsTurn(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	g.deliverMessages(func(message Message) bool { return message.To != "b" })
+	g.nodes["b"].ReportPeerDown("a")
+	g.nodes["c"].ReportPeerDown("a")
+	g.deliverMessages(isAwayFromA)
+	if leader := g.nodes["b"].Leader(); leader != "c" {
+		t.Errorf("leader = %q, expected c", leader)
 	}
 }

@@ -44,6 +44,8 @@ type Group struct {
 
 	eventsReady chan struct{}
 	writeReady  chan struct{}
+	// compactions passes successful writes that make segments obsolete to runSegmentRemover.
+	compactions chan *Write
 	// stagingMutex admits one incoming snapshot at a time.
 	stagingMutex sync.Mutex
 
@@ -84,6 +86,7 @@ func openGroup(host *Host, config GroupConfig) (*Group, error) {
 		directoryLock:   directoryLock,
 		eventsReady:     make(chan struct{}, 1),
 		writeReady:      make(chan struct{}, 1),
+		compactions:     make(chan *Write, 1),
 		node:            node,
 		snapshotSenders: map[string]context.CancelFunc{},
 	}
@@ -151,12 +154,33 @@ func (g *Group) runWriter() {
 			write = node.TakeWrite()
 		})
 		if write != nil {
-			write.Execute()
+			if write.Execute(); write.err == nil && write.firstSegment != 0 {
+				// A compaction that still waits is superseded by this one.
+				select {
+				case <-g.compactions:
+				default:
+				}
+				g.compactions <- write
+			}
 			continue
 		}
 		select {
 		case <-g.ctx.Done():
 		case <-g.writeReady:
+		}
+	}
+}
+
+// runSegmentRemover keeps the deletion of large files from delaying a commit.
+func (g *Group) runSegmentRemover() {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return
+		case write := <-g.compactions:
+			if err := write.RemoveObsoleteSegments(); err != nil {
+				g.node.logger.Error("cannot remove a segment of the log", "error", err)
+			}
 		}
 	}
 }

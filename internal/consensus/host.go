@@ -95,6 +95,7 @@ func (h *Host) OpenGroup(config GroupConfig) (*Group, error) {
 	h.mutex.Unlock()
 	group.workers.Go(group.runTicker)
 	group.workers.Go(group.runWriter)
+	group.workers.Go(group.runSegmentRemover)
 	return group, nil
 }
 

@@ -52,7 +52,7 @@ func (n *Node) Step(message Message) {
 	peer, header := n.peers.getPeer(message.From), message.Header
 	peer.isOutdated = peer.isOutdated || header.GetIncarnation() != peer.header.GetIncarnation()
 	if message.From == n.leader {
-		n.election.challengeDeadline = 0
+		n.election.challengeDeadline, n.election.ignoredPreVote = 0, nil
 	}
 	switch body := header.GetBody().(type) {
 	case *consensuspb.Header_Ping:
@@ -104,6 +104,10 @@ func (n *Node) stepPeerMessage(message Message) {
 		if request.GetReject() && request.GetTerm() == n.state.Term && request.GetIndex() <= n.getMatchIndex(message.From) {
 			return
 		}
+	case raftpb.MsgPreVote:
+		if n.leader != "" {
+			n.election.ignoredPreVote = request
+		}
 	case raftpb.MsgVote:
 		if request.GetTerm() <= n.recovery.voteBarrier {
 			return
@@ -122,7 +126,7 @@ func (n *Node) stepPeerMessage(message Message) {
 		}
 	}
 	n.stepRaft(request)
-	n.deferToCandidate(request)
+	n.adjustCampaignTime(request)
 }
 
 func (n *Node) isApplyLagging() bool {

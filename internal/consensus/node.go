@@ -47,6 +47,8 @@ const (
 	maxInflightBytes    = 64 << 20
 	maxUntakenBytes     = 16 << 20  // of events that wait for TakeEvents
 	maxUndeliveredBytes = 256 << 20 // of committed entries, before a follower stops accepting more
+	// maxReadBackBytesPerTick limits the catch-up of lagging followers to 100 MiB a second.
+	maxReadBackBytesPerTick = 1 << 20
 )
 
 // Limits bounds the log. Zero fields take their defaults.
@@ -197,7 +199,7 @@ func (n *Node) Close() error { return n.storage.log.Close() }
 func (n *Node) Tick() {
 	now := n.config.Clock()
 	n.uptime += min(now.Monotonic-n.lastTickAt, maxTickCredit)
-	n.lastTickAt = now.Monotonic
+	n.lastTickAt, n.storage.readBackBytes = now.Monotonic, 0
 
 	n.adoptNewGeneration()
 	if n.uptime >= n.peers.nextPingAt {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -9,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
@@ -18,7 +18,8 @@ import (
 //
 // An entry stays in memory until it has been delivered and newer entries have
 // pushed it out of the cache. After that only a lagging follower needs it, and it
-// is read back from the write-ahead log.
+// is read back from the write-ahead log. Raft would ask for that follower's whole
+// window at once, and commit nothing meanwhile, so each tick has a budget for it.
 type logStorage struct {
 	log    *wal.Log
 	logger *slog.Logger
@@ -32,6 +33,8 @@ type logStorage struct {
 	memberships []*consensuspb.Membership
 	baseBytes   int64  // cumulativeBytes of the entry at base
 	evicted     uint64 // entries up to this index have left the cache
+	// readBackBytes have been read back since the last tick.
+	readBackBytes int64
 }
 
 type slot struct {
@@ -137,7 +140,10 @@ func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 	return hardState, encodeConfState(s.initialMembership), nil
 }
 
-// Entries implements raft.Storage.
+// Entries implements raft.Storage. It returns no entries if the first one is not
+// cached and the tick's budget is spent. Raft then sends an empty append or none,
+// as it does for a full window, and asks again at the next proposal or heartbeat.
+// The entries that it has yet to deliver are always cached.
 func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.base.Index {
 		return nil, raft.ErrCompacted
@@ -145,30 +151,37 @@ func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	if high > s.getLastIndex()+1 {
 		return nil, raft.ErrUnavailable
 	}
-	var entries []*raftpb.Entry
 	limit := s.getBytesThrough(low-1) + int64(min(maxBytes, math.MaxInt64/2))
+	if low <= s.evicted {
+		return s.readBack(low, high, limit)
+	}
+	var entries []*raftpb.Entry
 	for index := low; index < high && (index == low || s.getBytesThrough(index) <= limit); index++ {
-		entry, err := s.loadEntry(index)
-		if err != nil {
-			// Raft answers ErrCompacted by sending a snapshot, which bypasses the damage.
-			s.logger.Error("cannot read back a log entry", "error", err)
-			return nil, raft.ErrCompacted
-		}
-		entries = append(entries, entry)
+		entries = append(entries, s.getSlot(index).cached)
 	}
 	return entries, nil
 }
 
-func (s *logStorage) loadEntry(index uint64) (*raftpb.Entry, error) {
-	slot := s.getSlot(index)
-	if slot.cached != nil {
-		return slot.cached, nil
+// readBack reads entries of one segment from low on, up to the cumulative size limit.
+func (s *logStorage) readBack(low, high uint64, limit int64) (entries []*raftpb.Entry, err error) {
+	if s.readBackBytes >= maxReadBackBytesPerTick {
+		return nil, nil
 	}
-	entry := &raftpb.Entry{}
-	if err := s.log.ReadRecord(slot.location, entry); err != nil {
-		return nil, fmt.Errorf("entry %d: %w", index, err)
+	limit = min(limit, s.getBytesThrough(low-1)+maxReadBackBytesPerTick-s.readBackBytes)
+	locations := []wal.Location{s.getSlot(low).location}
+	for index := low + 1; index < high && s.getBytesThrough(index) <= limit && s.getSlot(index).location.Segment == locations[0].Segment; index++ {
+		locations = append(locations, s.getSlot(index).location)
 	}
-	return entry, nil
+	if err := s.log.ReadRecords(locations, func(_ uint8, payload []byte, location wal.Location) error {
+		s.readBackBytes += int64(location.Length)
+		entries = append(entries, &raftpb.Entry{})
+		return proto.Unmarshal(payload, entries[len(entries)-1])
+	}); err != nil {
+		// Raft answers ErrCompacted by sending a snapshot, which bypasses the damage.
+		s.logger.Error("cannot read back log entries", "first_index", low, "error", err)
+		return nil, raft.ErrCompacted
+	}
+	return entries, nil
 }
 
 // Term implements raft.Storage.

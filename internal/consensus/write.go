@@ -35,7 +35,7 @@ type writeQueue struct {
 }
 
 // Write is a batch of disk work. Execute it, on any goroutine, and then pass it
-// to Node.CompleteWrite.
+// to Node.CompleteWrite, and call RemoveObsoleteSegments.
 type Write struct {
 	log *wal.Log
 	logUpdate
@@ -44,13 +44,15 @@ type Write struct {
 }
 
 // Execute performs the I/O and blocks until it is durable.
-func (w *Write) Execute() {
-	if w.locations == nil {
-		if w.locations, w.err = w.log.Append(w.records); w.err != nil {
-			return
-		}
+func (w *Write) Execute() { w.locations, w.err = w.log.Append(w.records) }
+
+// RemoveObsoleteSegments deletes the segments that a successful Execute has made
+// obsolete. It may overlap later writes. After an error, a later call deletes them.
+func (w *Write) RemoveObsoleteSegments() error {
+	if w.err != nil {
+		return nil
 	}
-	w.err = w.log.RemoveSegmentsBefore(w.firstSegment)
+	return w.log.RemoveSegmentsBefore(w.firstSegment)
 }
 
 func (n *Node) encodeState() wal.Record {

@@ -135,6 +135,7 @@ func (r *replica) completeWrite() {
 	r.write = nil
 	write.Execute()
 	r.CompleteWrite(write)
+	_ = write.RemoveObsoleteSegments() // The next compaction repeats a failed removal.
 }
 
 // sendToPeer runs action on the replica that the named server has when the packet arrives.

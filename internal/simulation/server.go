@@ -88,6 +88,7 @@ func (s *server) crash(isPowerLost bool) {
 		for _, replica := range s.replicas {
 			if replica.write != nil {
 				replica.write.Execute()
+				_ = replica.write.RemoveObsoleteSegments() // The crash may interrupt it.
 			}
 			replica.machine.crash(isPowerLost)
 		}

@@ -17,6 +17,10 @@ const segmentSuffix = ".wal"
 // Visitor receives a stored record. The payload is valid only during the call.
 type Visitor func(recordType uint8, payload []byte, location Location) error
 
+func (v Visitor) visitRecord(record []byte, location Location) error {
+	return v(record[recordHeaderBytes-1], record[recordHeaderBytes:], location)
+}
+
 // Open passes every record in directory to visit, in order, and returns the log.
 // A missing directory is created. A segment is closed once it reaches segmentBytes.
 func Open(fs vfs.FS, directory string, segmentBytes int64, visit Visitor) (*Log, error) {
@@ -122,8 +126,7 @@ func (l *Log) replaySegment(sequence uint64, length int64, visit Visitor) error 
 			break
 		}
 		for _, location := range locations {
-			record := segment[location.Offset:][:location.Length]
-			if err := visit(record[recordHeaderBytes-1], record[recordHeaderBytes:], location); err != nil {
+			if err := visit.visitRecord(segment[location.Offset:][:location.Length], location); err != nil {
 				return err
 			}
 		}

@@ -40,8 +40,8 @@ type Location struct {
 	Length  int
 }
 
-// Log is an open write-ahead log. ReadRecord may run concurrently with the other
-// methods, which must not overlap.
+// Log is an open write-ahead log. Append, RemoveSegmentsBefore and ReadRecords may
+// run concurrently with each other, but not with themselves or with Close.
 type Log struct {
 	fs           vfs.FS
 	directory    string
@@ -106,9 +106,9 @@ func writeAndSync(file vfs.File, data []byte, offset int64) error {
 	return file.SyncData()
 }
 
-// RemoveSegmentsBefore deletes the segments below sequence, but never the last one.
+// RemoveSegmentsBefore deletes the segments below sequence, which is that of a stored record.
 func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
-	for l.firstSegment < min(sequence, l.lastSegment) {
+	for l.firstSegment < sequence {
 		if err := l.fs.RemoveAll(l.getPath(l.firstSegment)); err != nil {
 			return err
 		}
@@ -121,21 +121,29 @@ func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
 	return nil
 }
 
-// ReadRecord decodes the record at location into payload.
-func (l *Log) ReadRecord(location Location, payload proto.Message) error {
-	file, err := l.fs.Open(l.getPath(location.Segment))
+// ReadRecords passes the records at locations to visit, with one read. They must
+// be at least one, in one segment, and in ascending order.
+func (l *Log) ReadRecords(locations []Location, visit Visitor) error {
+	first, last := locations[0], locations[len(locations)-1]
+	file, err := l.fs.Open(l.getPath(first.Segment))
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	data := make([]byte, location.Length)
-	if count, err := file.ReadAt(data, location.Offset); count < len(data) {
-		return fmt.Errorf("read record %+v: %w", location, err)
+	data := make([]byte, last.Offset+int64(last.Length)-first.Offset)
+	if count, err := file.ReadAt(data, first.Offset); count < len(data) {
+		return fmt.Errorf("read records from %+v to %+v: %w", first, last, err)
 	}
-	if length, ok := verifyRecord(data); !ok || length != len(data) {
-		return fmt.Errorf("record %+v fails its checksum: %w", location, ErrCorrupt)
+	for _, location := range locations {
+		record := data[location.Offset-first.Offset:][:location.Length]
+		if length, ok := verifyRecord(record); !ok || length != len(record) {
+			return fmt.Errorf("record %+v fails its checksum: %w", location, ErrCorrupt)
+		}
+		if err := visit.visitRecord(record, location); err != nil {
+			return err
+		}
 	}
-	return proto.Unmarshal(data[recordHeaderBytes:], payload)
+	return nil
 }
 
 // Close releases the open segment.

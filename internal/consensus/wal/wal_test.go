@@ -119,8 +119,10 @@ func TestRemoveSegmentsKeepsLaterRecordsReadable(t *testing.T) {
 	log, expected, locations := writeLog(t, fs, 20)
 	firstKept := slices.IndexFunc(locations, func(location Location) bool { return location.Segment == 3 })
 	value := &wrapperspb.StringValue{}
-	if err := errors.Join(log.RemoveSegmentsBefore(3), log.ReadRecord(locations[firstKept], value)); err != nil || value.Value != expected[firstKept] {
-		t.Errorf("ReadRecord = %q, %v; expected %q", value.Value, err, expected[firstKept])
+	decodeValue := func(_ uint8, payload []byte, _ Location) error { return proto.Unmarshal(payload, value) }
+	err := errors.Join(log.RemoveSegmentsBefore(3), log.ReadRecords(locations[firstKept:firstKept+2], decodeValue))
+	if err != nil || value.Value != expected[firstKept+1] {
+		t.Errorf("last value of ReadRecords = %q, %v; expected %q", value.Value, err, expected[firstKept+1])
 	}
 	if _, values, err := openLog(fs); err != nil || !slices.Equal(values, expected[firstKept:]) {
 		t.Errorf("Open = %q, %v; expected %q", values, err, expected[firstKept:])

@@ -1,0 +1,27 @@
+package consensus
+
+import "testing"
+
+func TestCatchUpReadsWithinTheBudgetOfEachTick(t *testing.T) {
+	const entryBytes, entryCount = 64 << 10, 100
+	g := newManualGroup(t, "a", "b", "c")
+	leader := g.nodes["a"]
+	leader.config.Limits.CachedBytes = 1
+	for range entryCount {
+		requireNoError(t, leader.Propose(leader.Status().Term, make([]byte, entryBytes)))
+		g.deliverMessages(func(message Message) bool { return message.To != "c" })
+	}
+	g.held = nil
+
+	for tickCount := 0; g.nodes["c"].delivered != leader.delivered; tickCount++ {
+		if tickCount == 100 {
+			t.Fatalf("c has delivered %+v after %d ticks, expected %+v", g.nodes["c"].delivered, tickCount, leader.delivered)
+		}
+		previousIndex := g.nodes["c"].last.Index
+		g.tickNodes()
+		g.deliverMessages(func(Message) bool { return true })
+		if count, limit := g.nodes["c"].last.Index-previousIndex, uint64(maxReadBackBytesPerTick/entryBytes+2); count > limit {
+			t.Fatalf("c received %d entries in one tick, expected at most %d", count, limit)
+		}
+	}
+}
