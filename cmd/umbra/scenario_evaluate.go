@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,7 @@ import (
 )
 
 func newScenarioEvaluateCommand() *cobra.Command {
+	var delay time.Duration
 	command := &cobra.Command{
 		Use:   "evaluate FILE",
 		Short: "Run the planner over a scenario in virtual time, and print its goodput",
@@ -19,13 +21,17 @@ the upper bound and a greedy baseline. No process is started, and fault events a
 		Example: "  umbra scenario evaluate wave.jsonl.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			report, err := evaluator.Evaluate(arguments[0])
+			if delay < 0 || delay > time.Minute {
+				return newUsageError("--delay is %v, expected 0 to 1m", delay)
+			}
+			report, err := evaluator.Evaluate(arguments[0], delay)
 			if err != nil {
 				return err
 			}
 			return printResult(command, report, func(rows *table) { addEvaluationRows(rows, report) })
 		},
 	}
+	command.Flags().DurationVar(&delay, "delay", evaluator.DefaultDelay, "median delay of a message between the leader and an agent")
 	addJSONFlag(command)
 	return command
 }

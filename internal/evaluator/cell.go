@@ -28,6 +28,8 @@ type cell struct {
 	// draw is the jobs' total since updatedAt.
 	draw              timeline.Load
 	updatedAt, wakeAt int64
+	// deliveryAt is when the last transaction that was sent to the cell arrives.
+	deliveryAt int64
 }
 
 // job models an instance.
@@ -58,6 +60,14 @@ func (c *cell) accrueWork(now int64) {
 		job.workDone += job.power * (now - c.updatedAt)
 	}
 	c.updatedAt = now
+}
+
+// scheduleDelivery sends the replacement of old by task to their cells, each of which receives in order.
+func (r *run) scheduleDelivery(old, task *ledgerpb.Task) {
+	source, target := r.cellsByName[cmp.Or(old.GetCell(), task.Cell)], r.cellsByName[cmp.Or(task.Cell, old.GetCell())]
+	deliveryAt := max(r.delays.drawDeliveryTime(r.now), source.deliveryAt, target.deliveryAt)
+	source.deliveryAt, target.deliveryAt = deliveryAt, deliveryAt
+	r.schedule(deliveryAt, func() { r.deliverTask(old, task) })
 }
 
 // deliverTask applies the replacement of old by task to the cells of their instances.
@@ -95,7 +105,7 @@ func (r *run) updateCell(cell *cell) {
 		}
 		r.sendReport(&ledgerpb.Report{Cell: cell.name, Kind: &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
 			Instance: job.getInstance(), WorkDone: job.workDone, ExitedAt: r.now,
-		}}})
+		}}}, ledger.NeedsObject(job.task.Spec))
 		return true
 	})
 	limit := r.getTrueLimit(cell, r.now)
@@ -168,13 +178,13 @@ func (r *run) reportProgress(cell *cell, job *job) int64 {
 		job.progressAt = r.now + progressInterval
 		r.sendReport(&ledgerpb.Report{Cell: cell.name, Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{
 			Instance: job.getInstance(), WorkDone: job.workDone, Time: r.now,
-		}}})
+		}}}, false)
 	}
 	return job.progressAt
 }
 
-func (r *run) sendReport(report *ledgerpb.Report) {
-	r.schedule(r.now+messageDelay, func() { r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}}) })
+func (r *run) sendReport(report *ledgerpb.Report, hasData bool) {
+	r.schedule(r.delays.drawReportTime(r.now, hasData), func() { r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}}) })
 }
 
 // transferState queues the whole state of a moving task on its platform's
@@ -186,7 +196,7 @@ func (r *run) transferState(source *cell, task *ledgerpb.Task) {
 		*freeAt = max(*freeAt, r.now) + int64(float64(task.Spec.StateBytes)*8000/r.fleet.BackplaneBitsPerSecond)
 		doneAt = *freeAt
 	}
-	r.schedule(doneAt+messageDelay, func() {
+	r.schedule(doneAt, func() {
 		job := source.findJob(task)
 		if job == nil {
 			return
@@ -201,6 +211,6 @@ func (r *run) transferState(source *cell, task *ledgerpb.Task) {
 			content.StateTree, content.StateBytes = []byte("state"), task.Spec.StateBytes
 			report.Receipts = append(report.Receipts, &ledgerpb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
 		}
-		r.sendReport(&ledgerpb.Report{Cell: source.name, Kind: &ledgerpb.Report_Checkpoint{Checkpoint: report}})
+		r.sendReport(&ledgerpb.Report{Cell: source.name, Kind: &ledgerpb.Report_Checkpoint{Checkpoint: report}}, ledger.NeedsObject(task.Spec))
 	})
 }

@@ -2,8 +2,8 @@
 // virtual time, and reports goodput beside its upper bound and a greedy baseline.
 //
 // Agents are modelled: they follow profiles, enforce the true limits, report
-// progress and exits, and complete moves at the backplane's rate. The model has
-// no faults, no periodic checkpoints and no thermal inertia.
+// progress and exits, and complete moves at the backplane's rate. Messages have
+// random delays. The model has no faults, no periodic checkpoints and no thermal inertia.
 package evaluator
 
 import (
@@ -23,9 +23,7 @@ import (
 // Times, in milliseconds.
 const (
 	// startTime is the ledger time of the scenario's time 0.
-	startTime = 1_800_000_000_000
-	// messageDelay is the time from a transaction to its effect on a cell.
-	messageDelay      = 5
+	startTime         = 1_800_000_000_000
 	heartbeatInterval = 2_000
 )
 
@@ -35,13 +33,13 @@ const sampleCount = 600
 // maxTicksPerInstant, plus a tick for every ten live tasks, ends a run whose planner is in a livelock.
 const maxTicksPerInstant = 1_000
 
-// Evaluate runs the scenario at path.
-func Evaluate(path string) (*Report, error) {
+// Evaluate runs the scenario at path. delay is the median time that a message takes between the leader and an agent.
+func Evaluate(path string, delay time.Duration) (*Report, error) {
 	outline, err := scenario.ReadOutline(path)
 	if err != nil {
 		return nil, err
 	}
-	run, err := newRun(outline)
+	run, err := newRun(outline, delay)
 	if err != nil {
 		return nil, err
 	}
@@ -88,6 +86,7 @@ type run struct {
 	state   *ledger.State
 	planner *planner.Planner
 	now     int64
+	delays  delayModel
 
 	// tickCount counts the ticks at the time lastTickAt.
 	lastTickAt int64
@@ -110,14 +109,14 @@ type timer struct {
 	fire  func()
 }
 
-func newRun(outline *scenario.Outline) (*run, error) {
+func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	model, err := outline.NewLimitModel()
 	if err != nil {
 		return nil, err
 	}
 	state := ledger.NewState()
 	r := &run{
-		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime,
+		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime, delays: newDelayModel(delay),
 		timers: btree.NewBTreeGOptions(func(a, b timer) bool {
 			return a.time < b.time || a.time == b.time && a.order < b.order
 		}, btree.Options{NoLocks: true}),
@@ -204,7 +203,7 @@ func (r *run) callPlanner(call func()) {
 			old := change.Tasks[index].Old
 			r.statistics.observeTask(r.now, old, task)
 			if ledger.IsStarted(old) || ledger.IsStarted(task) {
-				r.schedule(r.now+messageDelay, func() { r.deliverTask(old, task) })
+				r.scheduleDelivery(old, task)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -19,11 +20,16 @@ const oneCell = `{"type":"fleet","platforms":1,"cells_per_platform":1,"cell_powe
 
 func evaluateLines(t *testing.T, lines ...string) *Report {
 	t.Helper()
+	return evaluateWithDelay(t, DefaultDelay, lines...)
+}
+
+func evaluateWithDelay(t *testing.T, delay time.Duration, lines ...string) *Report {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "scenario.jsonl")
 	if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	report, err := Evaluate(path)
+	report, err := Evaluate(path, delay)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,6 +117,15 @@ func TestWaveWithSurprisesBeatsGreedyAndRepeats(t *testing.T) {
 	expectNear(t, "sum of the budget's shares", use.Finished+use.Unfinished+use.Padding+use.Unpublished+use.HeatBound+use.Fragmented+use.Idle, 1)
 	if repeated.PlannerMicrosecondsPerTask = report.PlannerMicrosecondsPerTask; !reflect.DeepEqual(report, repeated) {
 		t.Errorf("second report = %+v, expected %+v", repeated, report)
+	}
+}
+
+// The wave's last deadlines coincide with its end, so an exit that commits after its deadline earns nothing.
+func TestAcceptedTasksFinishWithSlowAgents(t *testing.T) {
+	report := evaluateWithDelay(t, 50*time.Millisecond, writeSmallWave(t, true))
+
+	if report.AcceptedFinishShare < 0.99 {
+		t.Errorf("accepted finish share = %v with a median delay of 50 ms, expected at least 0.99", report.AcceptedFinishShare)
 	}
 }
 

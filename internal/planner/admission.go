@@ -122,7 +122,7 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 		return true
 	}
 	start := max(now, spec.EarliestStart)
-	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, power)) + getPaddingTime(spec) + finishMargin
+	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, power)) + getPaddingTime(spec) + minFinishMargin
 	if start+neededTime > spec.Deadline {
 		why := cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start)}
 		rejectTask(now, task, why).SuggestedDeadline = start + neededTime + RejectionMargin

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // The delay between two searches for one waiter, in milliseconds, starts at
@@ -39,12 +40,16 @@ type backlog struct {
 	deadlineCounts map[int64]int64
 }
 
+// waiter holds what a scan of the queues compares. The ledger has the task's record.
 type waiter struct {
-	task  *ledgerpb.Task
-	owner *tenant
+	id              uint64
+	owner           *tenant
+	minLoad         timeline.Load
+	power, duration int64
 	// alarm, retry and rank are the waiter's keys in the alarms, the retries and the queues.
 	alarm, retry, rank int64
 	tier               tier
+	heatClass          int8
 	hasDeadlineCount   bool
 }
 
@@ -75,7 +80,11 @@ func computeExpiry(task *ledgerpb.Task) int64 {
 }
 
 func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
-	w := &waiter{task: task, owner: owner, alarm: computeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued}
+	spec := task.Spec
+	w := &waiter{
+		id: task.Id, owner: owner, minLoad: getMinLoad(spec), power: spec.Power, duration: spec.Duration, heatClass: getHeatClass(spec),
+		alarm: computeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued,
+	}
 	now := p.state.Time()
 	p.backlog.waiters[task.Id] = w
 	switch {
@@ -89,25 +98,24 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 		w.alarm = Never
 	case isAwaitingApproval(task) || task.Move != nil:
 	case task.Revision == 1:
-		p.scheduleRetry(now, w)
+		p.scheduleRetry(now, w, task)
 	default:
 		p.setRetry(w, now)
 	}
-	p.backlog.spreadRejection(w)
+	p.backlog.spreadRejection(w, task)
 	p.backlog.alarms.Set(w.newItem(w.alarm))
 	switch {
 	case isAwaitingApproval(task) || ledger.IsStarted(task) || task.Spec.EarliestStart > now:
 	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
-		p.setTier(w, p.findTier(task, owner))
+		p.setTier(w, task, p.findTier(task, owner))
 	default:
-		p.setTier(w, tierWithinShare)
+		p.setTier(w, task, tierWithinShare)
 	}
 }
 
 // spreadRejection advances the alarm of a waiter by the time that it takes to
 // reject the others with the same deadline, so that the margin holds for all.
-func (b *backlog) spreadRejection(w *waiter) {
-	task := w.task
+func (b *backlog) spreadRejection(w *waiter, task *ledgerpb.Task) {
 	if len(task.Reservation) == 0 && w.alarm > task.Spec.Deadline-maxSpread && w.alarm != Never {
 		second := task.Spec.Deadline / 1000
 		w.alarm = min(w.alarm, task.Spec.Deadline-RejectionMargin-b.deadlineCounts[second]/rejectionsPerMillisecond)
@@ -116,16 +124,17 @@ func (b *backlog) spreadRejection(w *waiter) {
 	}
 }
 
-func (p *Planner) removeWaiter(w *waiter) {
-	if counts, second := p.backlog.deadlineCounts, w.task.Spec.Deadline/1000; w.hasDeadlineCount {
+func (p *Planner) removeWaiter(task *ledgerpb.Task) {
+	w := p.backlog.waiters[task.Id]
+	if counts, second := p.backlog.deadlineCounts, task.Spec.Deadline/1000; w.hasDeadlineCount {
 		if counts[second]--; counts[second] == 0 {
 			delete(counts, second)
 		}
 	}
-	p.setTier(w, tierUnqueued)
+	p.setTier(w, task, tierUnqueued)
 	p.setRetry(w, Never)
 	p.backlog.alarms.Delete(w.newItem(w.alarm))
-	delete(p.backlog.waiters, w.task.Id)
+	delete(p.backlog.waiters, task.Id)
 }
 
 func (p *Planner) setRetry(w *waiter, retry int64) {
@@ -140,13 +149,13 @@ func (p *Planner) setRetry(w *waiter, retry int64) {
 // scheduleRetry sets the next search of a waiter whose last one failed. The delay
 // grows with its age and halves toward its expiry, so a waiter of any
 // lifetime searches a logarithmic number of times.
-func (p *Planner) scheduleRetry(now int64, w *waiter) {
-	age := now - w.task.Decision.DecidedAt
+func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
+	age := now - task.Decision.DecidedAt
 	retry := now + max(minRetryDelay, min(firstRetryDelay+retryGrowthFactor*age, (w.alarm-now)/2))
-	if earliestStart := w.task.Spec.EarliestStart; earliestStart > now {
+	if earliestStart := task.Spec.EarliestStart; earliestStart > now {
 		retry = min(retry, earliestStart)
 	}
-	if bookingTime := p.computeBookingTime(w.task, p.classify(w.task, w.owner)); bookingTime > now {
+	if bookingTime := p.computeBookingTime(task, p.classify(task, w.owner)); bookingTime > now {
 		retry = min(retry, bookingTime)
 	}
 	if retry >= w.alarm {
@@ -163,7 +172,7 @@ func (p *Planner) serveAlarms(now int64) {
 			return
 		}
 		w := item.waiter
-		task := copyTask(w.task)
+		task := copyTask(p.state.Task(w.id))
 		switch {
 		case isBooked(task):
 			p.startBookedTask(now, task)
@@ -192,7 +201,7 @@ func (p *Planner) setAlarm(w *waiter, alarm int64) {
 func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells[task.Cell]
 	why, isBlocked := p.checkHost(task, cell)
-	if !isBlocked && (now > computeLatestStart(task)+getPaddingTime(task.Spec)+finishMargin || now >= getReservationEnd(task)) {
+	if !isBlocked && (now > computeLatestStart(task)+getPaddingTime(task.Spec)+minFinishMargin || now >= getReservationEnd(task)) {
 		// The shard had no leader when the reservation began.
 		why, isBlocked = cause{
 			umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME,
@@ -234,21 +243,22 @@ func (p *Planner) retryWaiters(now int64) {
 }
 
 func (p *Planner) retryWaiter(now int64, w *waiter) {
-	if p.effort++; isBooked(w.task) {
+	old := p.state.Task(w.id)
+	if p.effort++; isBooked(old) {
 		// Its earliest start has come, so free load may now pull it forward.
 		p.setRetry(w, Never)
-		p.setTier(w, tierWithinShare)
+		p.setTier(w, old, tierWithinShare)
 		return
 	}
-	p.scheduleRetry(now, w)
-	task := copyTask(w.task)
-	if ledger.IsStarted(task) {
-		p.retryStartedTask(now, w.task)
+	p.scheduleRetry(now, w, old)
+	if ledger.IsStarted(old) {
+		p.retryStartedTask(now, old)
 		return
 	}
+	task := copyTask(old)
 	if outlook := p.reserveTask(now, task, w.owner); outlook.isReserved {
 		_ = p.commit(p.newTransaction(now, append(outlook.displaced, task)...))
 	} else if task.Spec.EarliestStart <= now {
-		p.setTier(w, p.findTier(task, w.owner))
+		p.setTier(w, old, p.findTier(old, w.owner))
 	}
 }

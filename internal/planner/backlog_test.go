@@ -55,7 +55,7 @@ func TestWaitlistedTaskIsRejectedAtItsLatestStartOrMargin(t *testing.T) {
 
 	s.expectDecision("immediate", rejected, "INSUFFICIENT_POWER")
 	s.advance(30 * second)
-	expectEqual(t, "rejection of the long task", s.expectDecision("long", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 10*second-profilePadding-finishMargin)
+	expectEqual(t, "rejection of the long task", s.expectDecision("long", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 10*second-profilePadding-minFinishMargin)
 	expectEqual(t, "rejection of the short task", s.expectDecision("short", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 30*second-RejectionMargin)
 }
 

@@ -232,19 +232,26 @@ func (c *cellPlan) revokeReservations(group []*holder) {
 	}
 }
 
+// postponeTasks refits the running holders. Only one that would otherwise be dropped gives up its finish margin.
 func (c *cellPlan) postponeTasks(group []*holder) {
 	for _, holder := range group {
 		if holder.isRunning && c.isInOvercommit(holder) {
-			c.refitHolder(holder)
+			c.refitHolder(holder, c.planner.margins.computeFinishMargin(holder.task))
+		}
+	}
+	for _, holder := range group {
+		if holder.isRunning && holder.canLose && c.isInOvercommit(holder) {
+			c.refitHolder(holder, 0)
 		}
 	}
 }
 
-// refitHolder gives a running holder a profile within the free load, if one finishes it in time.
-func (c *cellPlan) refitHolder(h *holder) {
+// refitHolder gives a running holder a profile within the free load, if one ends finishMargin before its deadline.
+func (c *cellPlan) refitHolder(h *holder, finishMargin int64) {
 	p := c.planner
 	p.effort += 2
 	demand := p.newCellDemand(c.now, h.task, c.cell)
+	demand.End -= finishMargin
 	c.budget.RemoveProfile(h.profile)
 	profile, found := c.budget.Fit(&demand, p.scratch.profile)
 	if p.scratch.profile = profile; found {
@@ -304,7 +311,7 @@ func (c *cellPlan) restoreHolder(h *holder) {
 	c.setProfile(h, changed)
 	c.changedCount++
 	if h.isRunning && len(h.profile) == 0 {
-		if c.refitHolder(h); len(h.profile) == 0 {
+		if c.refitHolder(h, 0); len(h.profile) == 0 {
 			work := 1 + ledger.EstimateWorkDone(h.task, c.now)
 			if c.droppedWork += work; h.rank != classOverShare && c.rank != classCritical || h.rank == c.rank {
 				c.droppedPeerWork += work

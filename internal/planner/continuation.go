@@ -86,8 +86,9 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 // reach another cell, and the earliest time to send it. A cut may end, so the
 // task first waits in proportion to the cost of the move, as far as its slack allows.
 func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, moveAt int64) {
+	handoffTime := p.margins.estimateHandoffTime(task.Spec)
 	if !ledger.NeedsObject(task.Spec) {
-		return 0, now
+		return handoffTime, now
 	}
 	custodian := p.custodian
 	platform, byteCount := custodian.findPlatformOf(task.Cell), custodian.estimateMoveBytes(task)
@@ -97,5 +98,5 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 	if queued.isFull(platform.getBackplaneRate()) {
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
-	return custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount), moveAt
+	return handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount), moveAt
 }

@@ -15,8 +15,8 @@ const (
 	// after the decision. The exit report releases what is left of it.
 	profilePadding = 200
 	maxPadding     = 5_000
-	// finishMargin is the least time between the end of a first profile and the deadline.
-	finishMargin = 200
+	// minFinishMargin is the least time between the end of a first profile and the deadline.
+	minFinishMargin = 200
 	// RejectionMargin is the least time between the end of a deferral and the
 	// deadline. It exceeds two failovers, so a new leader still decides in time.
 	RejectionMargin = 3_000
@@ -72,28 +72,33 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	latest := spec.Deadline - timeline.DivideUp(computeUncoveredWork(task), spec.Power)
 	if !ledger.IsStarted(task) {
-		latest -= getPaddingTime(spec) + finishMargin
+		latest -= getPaddingTime(spec) + minFinishMargin
 	}
 	return latest
 }
 
 // newDemand returns the demand of remainingWork of the task, for a new instance.
-func newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
-	spec := task.Spec
+// A task with work to lose may use its finish margin.
+func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
+	spec, end, padding := task.Spec, task.Spec.Deadline, getPaddingTime(task.Spec)
+	if task.StartedAt == 0 {
+		end -= p.margins.computeFinishMargin(task)
+	}
+	padding += min(p.margins.getExtraPadding(), max(0, end-now-remainingWork/spec.Power-padding)/2)
 	return timeline.Demand{
-		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*getPaddingTime(spec),
-		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: spec.Deadline - finishMargin,
+		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*padding,
+		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: end,
 		MinRun: minRun, IsContinuous: spec.ForbidSuspension,
 	}
 }
 
 // newContinuationDemand returns the demand of a started task on its own cell.
 // Near the deadline, its padding gives way.
-func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
+func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
 	work := computeRemainingWork(now, task) + ledger.SumWork(task.Reservation, now, task.WorkTime)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
-	padding := int64(profilePadding)
+	padding := profilePadding + p.margins.getExtraPadding()
 	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && computeUncoveredWork(task) > 0 {
 		// The last extension was too short, so its round trip exceeds the usual padding.
 		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)
@@ -111,11 +116,11 @@ func newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 // newCellDemand returns the demand of the task's remaining work on cell.
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
-		demand := newContinuationDemand(now, task)
+		demand := p.newContinuationDemand(now, task)
 		demand.Headroom = cell.cut.getHeadroom(now)
 		return demand
 	}
-	return p.adaptDemand(now, task, newDemand(now, task, computeRemainingWork(now, task)), cell)
+	return p.adaptDemand(now, task, p.newDemand(now, task, computeRemainingWork(now, task)), cell)
 }
 
 // adaptDemand adds to the demand of a new instance what it needs on cell in particular.
@@ -140,8 +145,7 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 	if task.StartedAt != 0 || spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() || !p.fleet.isLarge(spec) {
 		return 0
 	}
-	slack := spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - spec.Duration
-	return min(moveAllowanceFactor*p.custodian.estimateTransferTime(cell.name, spec.StateBytes), slack/2)
+	return min(moveAllowanceFactor*p.custodian.estimateTransferTime(cell.name, spec.StateBytes), computeInitialSlack(task)/2)
 }
 
 // checkHost returns why cell cannot have an instance of the task, apart from power and heat.

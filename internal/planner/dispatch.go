@@ -146,7 +146,7 @@ type queueCursor struct {
 func (c *queueCursor) advance(free timeline.Load) bool {
 	found, skipCount := false, 0
 	c.queue.Ascend(queueItem{key: c.head.key, id: c.head.id + 1}, func(item queueItem) bool {
-		c.head, found = item, getMinLoad(item.waiter.task.Spec).FitsIn(free)
+		c.head, found = item, item.waiter.minLoad.FitsIn(free)
 		skipCount++
 		return !found && skipCount < maxMissesPerQueue
 	})
@@ -158,14 +158,14 @@ func (c *queueCursor) advance(free timeline.Load) bool {
 // large task, because small ones find room anywhere. Where heat is scarcer than
 // power, a task with more heat counts as less urgent.
 func (c *queueCursor) computeScore(now int64, free timeline.Load) int64 {
-	spec, slack := c.head.waiter.task.Spec, c.head.key-now
+	w, slack := c.head.waiter, c.head.key-now
 	if free.Heat < free.Power {
-		slack += heatDelayFactor * spec.Duration * int64(getHeatClass(spec))
+		slack += heatDelayFactor * w.duration * int64(w.heatClass)
 	}
 	if slack < 0 {
 		return slack
 	}
-	return timeline.MulDiv(slack, 1<<20, spec.Power)
+	return timeline.MulDiv(slack, 1<<20, w.power)
 }
 
 // fillCell starts waiters of one tier on the cell while they fit. It merges the
@@ -197,12 +197,12 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 		}
 		cursor := &cursors[first]
 		switch w := cursor.head.waiter; {
-		case w.tier != source || !getMinLoad(w.task.Spec).FitsIn(free):
+		case w.tier != source || !w.minLoad.FitsIn(free):
 		case p.demoteWaiter(w):
 			if p.effort >= tickEffort {
 				return false
 			}
-		case p.startWaiter(now, w.task, cell):
+		case p.startWaiter(now, p.state.Task(w.id), cell):
 			free = getFree()
 		default:
 			cursor.missCount++
@@ -216,12 +216,13 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 
 // demoteWaiter moves the waiter to a worse tier if its tenant's usage has grown, and reports whether it has.
 func (p *Planner) demoteWaiter(w *waiter) bool {
-	target := p.findTier(w.task, w.owner)
+	task := p.state.Task(w.id)
+	target := p.findTier(task, w.owner)
 	if target <= w.tier {
 		return false
 	}
 	p.effort++
-	p.setTier(w, target)
+	p.setTier(w, task, target)
 	return true
 }
 

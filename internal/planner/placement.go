@@ -40,7 +40,7 @@ type search struct {
 }
 
 func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
-	return search{planner: p, now: now, task: task, demand: newDemand(now, task, computeRemainingWork(now, task)), bestCost: Never}
+	return search{planner: p, now: now, task: task, demand: p.newDemand(now, task, computeRemainingWork(now, task)), bestCost: Never}
 }
 
 // run searches preferredCells and then the pools that the task allows.
@@ -133,7 +133,7 @@ func (p *Planner) findPlacement(now int64, task *ledgerpb.Task, remainingWork, e
 	preferredCells []string, isExcluded func(*ledger.Cell) bool,
 ) (placement, bool) {
 	search := p.newSearch(now, task)
-	search.demand, search.isExcluded = newDemand(max(now, earliestStart), task, remainingWork), isExcluded
+	search.demand, search.isExcluded = p.newDemand(max(now, earliestStart), task, remainingWork), isExcluded
 	if search.run(preferredCells); search.best == nil {
 		return placement{}, false
 	}

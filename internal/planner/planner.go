@@ -34,6 +34,7 @@ type Planner struct {
 	fleet     fleet
 	tenants   tenantIndex
 	backlog   backlog
+	margins   margins
 	scratch   scratch
 
 	leaderSince int64
@@ -54,7 +55,7 @@ type scratch struct {
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), tenants: newTenantIndex(), backlog: newBacklog()}
+	p := &Planner{state: state, fleet: newFleet(), tenants: newTenantIndex(), backlog: newBacklog(), margins: newMargins()}
 	p.custodian = newCustodian(p)
 	cells, objects := &ledger.Change{}, &ledger.Change{}
 	for cell := range state.Cells("") {
@@ -102,9 +103,10 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 		return
 	}
 	p.fleet.replaceTask(old, task)
+	p.margins.replaceTask(old, task)
 	owner := p.replaceTenantUsage(old, task)
 	if old != nil && needsWaiter(old) {
-		p.removeWaiter(p.backlog.waiters[old.Id])
+		p.removeWaiter(old)
 	}
 	if task != nil && needsWaiter(task) {
 		p.addWaiter(task, owner)

@@ -107,11 +107,14 @@ func describeIndexes(p *Planner) string {
 	for name, owner := range p.tenants.byName {
 		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
 	}
+	for key, counts := range p.margins.burstSizes {
+		lines = append(lines, fmt.Sprint("burst ", key, *counts))
+	}
 	queuedCount := 0
 	for id, w := range p.backlog.waiters {
 		_, hasAlarm := p.backlog.alarms.Get(w.newItem(w.alarm))
-		lines = append(lines, fmt.Sprint("waiter ", id, w.task.Revision, w.rank, hasAlarm))
-		if w.tier < tierOverQuota && len(w.task.Spec.Platforms) == 0 {
+		lines = append(lines, fmt.Sprint("waiter ", id, w.minLoad, w.rank, hasAlarm))
+		if w.tier < tierOverQuota && len(p.state.Task(id).Spec.Platforms) == 0 {
 			queuedCount++
 		}
 	}

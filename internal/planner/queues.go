@@ -47,7 +47,7 @@ type queueItem struct {
 
 func (a queueItem) precedes(b queueItem) bool { return a.key < b.key || a.key == b.key && a.id < b.id }
 
-func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.task.Id, w} }
+func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.id, w} }
 
 func newQueue() *btree.BTreeG[queueItem] {
 	return btree.NewBTreeGOptions(queueItem.precedes, btree.Options{NoLocks: true})
@@ -56,7 +56,7 @@ func newQueue() *btree.BTreeG[queueItem] {
 func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
 
 // getHeatClass returns 0, 1 or 2 for a job with little, usual or much heat for its power.
-func getHeatClass(spec *ledgerpb.Spec) int {
+func getHeatClass(spec *ledgerpb.Spec) int8 {
 	switch {
 	case 100*spec.Heat < 80*spec.Power:
 		return 0
@@ -80,8 +80,8 @@ func computeRank(task *ledgerpb.Task) int64 {
 func (q *waitQueues) hasWaiters() bool { return q.counts != [tierOverQuota]int{} }
 
 func (q *waitQueues) add(level tier, item queueItem) {
-	spec := item.waiter.task.Spec
-	queue := &q.byClass[level][getSizeClass(spec.MinPower)][getHeatClass(spec)]
+	w := item.waiter
+	queue := &q.byClass[level][getSizeClass(w.minLoad.Power)][w.heatClass]
 	if *queue == nil {
 		*queue = newQueue()
 	}
@@ -91,8 +91,8 @@ func (q *waitQueues) add(level tier, item queueItem) {
 
 // remove deletes the item if it is present. It is absent from a platform that appeared after the waiter.
 func (q *waitQueues) remove(level tier, item queueItem) {
-	spec := item.waiter.task.Spec
-	if queue := q.byClass[level][getSizeClass(spec.MinPower)][getHeatClass(spec)]; queue != nil {
+	w := item.waiter
+	if queue := q.byClass[level][getSizeClass(w.minLoad.Power)][w.heatClass]; queue != nil {
 		if _, found := queue.Delete(item); found {
 			q.counts[level]--
 		}
@@ -101,14 +101,14 @@ func (q *waitQueues) remove(level tier, item queueItem) {
 
 func (t tier) isDemoted() bool { return t == tierOverShare || t == tierOverQuota }
 
-// setTier moves the waiter to the queues of another tier.
-func (p *Planner) setTier(w *waiter, target tier) {
+// setTier moves the waiter of task to the queues of another tier.
+func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier) {
 	if w.tier == target {
 		return
 	}
 	item, owner := w.newItem(w.rank), w.owner
 	var buffer [4]*pool
-	for _, pool := range p.fleet.listPools(w.task.Spec, buffer[:0]) {
+	for _, pool := range p.fleet.listPools(task.Spec, buffer[:0]) {
 		if w.tier < tierOverQuota {
 			pool.queues.remove(w.tier, item)
 		}
@@ -151,17 +151,17 @@ func (p *Planner) promoteWaiters() {
 				return
 			}
 			item, _ := owner.demoted.Min()
-			w := item.waiter
-			if p.findTier(w.task, &usage) >= w.tier {
+			w, task := item.waiter, p.state.Task(item.id)
+			if p.findTier(task, &usage) >= w.tier {
 				break
 			}
 			if w.tier == tierOverQuota {
 				p.setRetry(w, 0)
 			}
-			p.setTier(w, tierWithinShare)
-			usage.startedPower += w.task.Spec.Power
-			usage.power += w.task.Spec.Power
-			usage.reservedWork += computeQuotaWork(w.task)
+			p.setTier(w, task, tierWithinShare)
+			usage.startedPower += task.Spec.Power
+			usage.power += task.Spec.Power
+			usage.reservedWork += computeQuotaWork(task)
 		}
 		owner.isUnderShare = false
 		p.tenants.underShare = p.tenants.underShare[1:]

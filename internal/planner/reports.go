@@ -89,6 +89,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal := p.custodian.acceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
 		return refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
 	}
+	p.margins.observeExit(now, old, report)
 	finishTask(now, task, status)
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)

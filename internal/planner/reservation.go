@@ -65,7 +65,7 @@ func (p *Planner) computeBookingTime(task *ledgerpb.Task, rank class) int64 {
 	if rank < classStandard {
 		lead = lead * lowLeadPercent / 100
 	}
-	return computeExpiry(task) - lead
+	return computeExpiry(task) - lead - (p.margins.computeFinishMargin(task) - minFinishMargin)
 }
 
 // reserveTask gives task, a new record that is pending and has no reservation,

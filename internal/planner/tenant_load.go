@@ -18,7 +18,7 @@ func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 		waiterCount := 0
 		owner.demoted.Scan(func(item queueItem) bool {
 			if w := item.waiter; w.tier == tierOverQuota {
-				power, work = power+w.task.Spec.Power, work+computeQuotaWork(w.task)
+				power, work = power+w.power, work+computeQuotaWork(p.state.Task(w.id))
 			}
 			waiterCount++
 			return waiterCount < maxMeasuredWaiters

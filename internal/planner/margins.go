@@ -1,0 +1,129 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// maxDelaySample bounds, in milliseconds, what a report that an outage has held back adds to an estimate.
+	maxDelaySample = 2_000
+	// maxFinishMargin bounds the finish margin, in milliseconds.
+	maxFinishMargin = 10_000
+	// delaySafetyFactor times the 90th percentile of a delay is about its 99th.
+	delaySafetyFactor = 3
+)
+
+// exitConcurrency is, by data class, how many of a burst's tasks lengthen its delay by the 90th percentile of a single exit's.
+var exitConcurrency = [2]int64{256, 96}
+
+// margins adapts the time that a plan leaves unused to the delays that the shard observes.
+//
+// A job starts later than its profile, which the padding covers. Its exit commits
+// later than it ends, which the finish margin covers. Postponed jobs end just
+// before their deadline, so those that share a deadline exit in a burst, whose
+// queueing no earlier observation shows. The finish margin therefore grows with
+// their number. Only tasks of at least the same size count: the many small
+// ones finish first, and the few large ones, whose margin costs the most, last.
+type margins struct {
+	startDelay delayEstimate
+	// exitDelays and the keys of burstSizes separate the jobs without data from those whose result is replicated.
+	exitDelays [2]delayEstimate
+	// burstSizes counts the contended tasks by size class.
+	burstSizes map[burstKey]*[sizeClassCount]int32
+}
+
+func newMargins() margins { return margins{burstSizes: map[burstKey]*[sizeClassCount]int32{}} }
+
+type burstKey struct {
+	deadlineSecond int64
+	dataClass      int
+}
+
+// delayEstimate follows the 90th percentile of a delay, in microseconds. A sample
+// above it raises it by nine times the ratio by which one below it lowers it.
+type delayEstimate int64
+
+func (e *delayEstimate) observe(milliseconds int64) {
+	const stepDivisor = 512
+	if step := 1 + *e/stepDivisor; 1000*min(milliseconds, maxDelaySample) > int64(*e) {
+		*e += 9*step + 100
+	} else {
+		*e = max(0, *e-step-11)
+	}
+}
+
+// scale returns the milliseconds of numerator/denominator times the estimate.
+func (e delayEstimate) scale(numerator, denominator int64) int64 {
+	return int64(e) * numerator / denominator / 1000
+}
+
+func getDataClass(spec *ledgerpb.Spec) int {
+	if ledger.NeedsObject(spec) {
+		return 1
+	}
+	return 0
+}
+
+// isContended reports whether task, which may be nil, has had to wait or to yield, and so may end near its deadline.
+func isContended(task *ledgerpb.Task) bool {
+	return task != nil && (task.Decision.Version > 1 || !ledger.IsStarted(task))
+}
+
+// replaceTask observes the replacement of old by task. Either may be nil.
+func (m *margins) replaceTask(old, task *ledgerpb.Task) {
+	switch wasCounted, isCounted := isContended(old), isContended(task); {
+	case isCounted && !wasCounted:
+		m.countTask(task.Spec, 1)
+	case wasCounted && !isCounted:
+		m.countTask(old.Spec, -1)
+	}
+}
+
+func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
+	key := burstKey{spec.Deadline / 1000, getDataClass(spec)}
+	counts := m.burstSizes[key]
+	if counts == nil {
+		counts = new([sizeClassCount]int32)
+		m.burstSizes[key] = counts
+	}
+	if counts[getSizeClass(spec.Power)] += sign; *counts == [sizeClassCount]int32{} {
+		delete(m.burstSizes, key)
+	}
+}
+
+// observeExit samples the delays of a started task whose exit is being committed.
+func (m *margins) observeExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
+	if report.ExitedAt > 0 {
+		m.exitDelays[getDataClass(task.Spec)].observe(now - report.ExitedAt)
+		m.startDelay.observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
+	}
+}
+
+// getExtraPadding returns the milliseconds of padding that a profile needs beyond profilePadding.
+func (m *margins) getExtraPadding() int64 {
+	return max(0, m.startDelay.scale(delaySafetyFactor, 1)-profilePadding)
+}
+
+// estimateHandoffTime returns the milliseconds that a move takes apart from the transfer of its state.
+func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
+	return m.startDelay.scale(1, 1) + m.exitDelays[getDataClass(spec)].scale(1, 1)
+}
+
+// computeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
+func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
+	spec, dataClass, burstSize := task.Spec, getDataClass(task.Spec), int64(0)
+	if counts := m.burstSizes[burstKey{spec.Deadline / 1000, dataClass}]; counts != nil {
+		for _, count := range counts[getSizeClass(spec.Power):] {
+			burstSize += int64(count)
+		}
+	}
+	margin := m.exitDelays[dataClass].scale(delaySafetyFactor*exitConcurrency[dataClass]+burstSize, exitConcurrency[dataClass])
+	return max(minFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
+}
+
+// computeInitialSlack returns the slack that the task had when it could first have started.
+func computeInitialSlack(task *ledgerpb.Task) int64 {
+	spec := task.Spec
+	return spec.Deadline - max(task.SubmittedAt, spec.EarliestStart) - spec.Duration
+}
