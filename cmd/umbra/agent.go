@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
 type agentFlags struct {
@@ -101,6 +102,9 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 		config.ExecUnavailable = err.Error()
 	} else {
 		config.ExecDriver = execDriver
+		if err := sandbox.CheckCgroups(); err != nil {
+			config.Logger.Info("memory limits are only polled", "reason", err)
+		}
 	}
 	return agent.Run(command.Context(), config)
 }

@@ -27,7 +27,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationCapture:
 		err = c.getWorkspace(operation.ID).capture(ctx, operation, &result)
 	case core.OperationStop:
-		err = c.getWorkspace(operation.ID).remove()
+		err = c.getWorkspace(operation.ID).remove(operation.KeepsLogs)
 	case core.OperationReplicate:
 		result, err = c.replicate(ctx, operation)
 	case core.OperationCheck:

@@ -78,20 +78,24 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	return w
 }
 
-// getLogDirectory returns the log directory of the task with the given id, or "" if it has none here.
+// getLogDirectory returns the log directory of the task with the given id, which need not exist.
 func (c *cell) getLogDirectory(id checkpoint.ObjectID) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if w := c.workspaces[uint64(id)]; w != nil {
-		return filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName)
+		return w.getLogDirectory()
 	}
-	return ""
+	return c.store.GetLogDirectory(id)
+}
+
+func (w *workspace) getLogDirectory() string {
+	return filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName)
 }
 
 // removeWorkspaces stops every instance of a closed cell whose operations have ended.
 func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
-		err = errors.Join(err, w.remove())
+		err = errors.Join(err, w.remove(false))
 	}
 	return err
 }
@@ -243,16 +247,17 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 	return nil
 }
 
-func (w *workspace) remove() error {
+func (w *workspace) remove(keepsLogs bool) (err error) {
 	c := w.cell
-	c.update(func(int64) {
-		w.isRemoved = true
-		delete(c.workspaces, w.taskID)
-	})
+	c.update(func(int64) { w.isRemoved = true })
 	if w.instance != nil {
 		w.instance.Stop()
 	}
-	return checkpoint.RemoveTree(w.directory)
+	if keepsLogs {
+		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), w.getLogDirectory())
+	}
+	c.update(func(int64) { delete(c.workspaces, w.taskID) })
+	return errors.Join(err, checkpoint.RemoveTree(w.directory))
 }
 
 // RequestCheckpoint implements driver.Host.

@@ -46,14 +46,6 @@ func evictFromCache(file *os.File) error {
 	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // listDirectory returns the sorted names in path. A missing directory is empty.
 func listDirectory(path string) ([]string, error) {
 	entries, err := os.ReadDir(path)

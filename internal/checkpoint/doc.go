@@ -12,6 +12,7 @@
 //
 //	<object>/<number>.pack               chunks, then their index
 //	<object>/<epoch>-<sequence>.version  a header, then the manifests
+//	<object>/logs/                       the last logs of a job that was cancelled here
 //	<object>/*.tmp                       unfinished files, never read
 //
 // Both kinds of file are immutable. Each is written under a temporary name,

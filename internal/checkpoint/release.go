@@ -6,6 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -203,7 +205,7 @@ func (o *object) sweep() error {
 		return nil
 	}
 	// Released versions must stay deleted, and compacted packs must be durable.
-	if err := syncDirectory(o.directory); err != nil {
+	if err := durable.SyncDirectory(o.directory); err != nil {
 		return err
 	}
 	for _, path := range deadPaths {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -196,30 +195,4 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 		return 0, err
 	}
 	return len(data), nil
-}
-
-// logDirectory is a flat directory of growing files that only the agent writes.
-type logDirectory string
-
-func (d logDirectory) close() {}
-
-func (d logDirectory) listFiles() ([]FileInfo, error) {
-	entries, err := os.ReadDir(string(d))
-	var files []FileInfo
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-			files = append(files, FileInfo{entry.Name(), info.Size()})
-		}
-	}
-	return files, classifyMissingFile(err)
-}
-
-func (d logDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {
-	file, err := os.OpenInRoot(string(d), path)
-	if err != nil {
-		return classifyMissingFile(err)
-	}
-	defer file.Close()
-	_, err = io.Copy(destination, io.NewSectionReader(file, offset, MaxTreeBytes))
-	return err
 }

@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -273,7 +275,7 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 			return err
 		}
 	}
-	if err := syncDirectory(o.directory); err != nil {
+	if err := durable.SyncDirectory(o.directory); err != nil {
 		return err
 	}
 	if len(versions) > 0 && s.isDirectorySynced.Load() {
@@ -285,14 +287,14 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 // syncParents makes the entries of the object directories durable, and once also
 // those of the store's ancestors, any of which the store may have created.
 func (s *Store) syncParents() error {
-	if err := syncDirectory(s.directory); err != nil || s.isDirectorySynced.Load() {
+	if err := durable.SyncDirectory(s.directory); err != nil || s.isDirectorySynced.Load() {
 		return err
 	}
 	path, err := filepath.Abs(s.directory)
 	for err == nil && path != "/" {
 		path = filepath.Dir(path)
 		// What is read-only or not readable was not created by this user.
-		if err = syncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
+		if err = durable.SyncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
 			err = nil
 		}
 	}

@@ -30,8 +30,8 @@ const (
 	CheckpointModeVariable = "UMBRA_CHECKPOINTS"
 )
 
-// The values of CheckpointModeVariable. The default is automatic until the job's
-// first checkpoint request, and explicit from then on.
+// The values of CheckpointModeVariable. The default is explicit for a program that
+// names the job socket, and otherwise automatic until its first checkpoint request.
 const (
 	// AutomaticCheckpoints allows any state that a crash could leave.
 	AutomaticCheckpoints = "automatic"

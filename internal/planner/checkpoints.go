@@ -121,7 +121,7 @@ func (c *custodian) completeTransaction(transaction *ledgerpb.Transaction) {
 		}
 		switch {
 		case ledger.IsFinished(task) && c.state.Object(task.Id) != nil:
-			c.retireObject(transaction.Time, c.includeObject(transaction, task))
+			c.retireObject(transaction.Time, c.includeObject(transaction, task), task)
 		case ledger.IsStarted(task) && task.Epoch != c.state.Task(task.Id).GetEpoch():
 			c.prepareReplicas(transaction, c.includeObject(transaction, task), task)
 		}
@@ -155,12 +155,18 @@ func (c *custodian) prepareReplicas(transaction *ledgerpb.Transaction, object *l
 	}
 }
 
-func (c *custodian) retireObject(now int64, object *ledgerpb.Object) {
-	if len(object.Content.GetResultTree()) == 0 {
+// retireObject keeps the object of a finished task while it has a result. A program
+// that was running leaves its logs on its cell, for as long as the object exists.
+func (c *custodian) retireObject(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
+	if len(object.Content.GetResultTree()) == 0 && (task.Spec.Exec == nil || !ledger.IsStarted(c.state.Task(task.Id))) {
 		object.Deleted = true
 		return
 	}
 	object.ExpiresAt = now + c.getObjectRetention()
+	if object.Content == nil {
+		object.ReservedBytes = 0
+		return
+	}
 	// A checkpoint must be stored whole by the transaction that acknowledges it. Repair releases its state afterwards.
 	if ledger.CompareVersions(object.Content, c.state.Object(object.Id).Content) == 0 || len(object.Content.StateTree) == 0 {
 		releaseState(object)

@@ -5,8 +5,11 @@
 // [Start] executes the current binary again, as the supervisor: process 1 of new
 // user, mount, PID, IPC, UTS and network namespaces. The supervisor builds a
 // read-only root file system, and starts the command without capabilities in a
-// nested user namespace. Being process 1 gives it what a cgroup would otherwise
-// be needed for: kill(-1) reaches exactly the job's processes, /proc lists
-// exactly those, and the kernel kills them all when the supervisor exits. It
-// exits when its control socket closes, so a job never outlives its agent.
+// nested user namespace, under a system call filter. Since it is process 1, /proc
+// lists exactly the job's processes, and the kernel kills them all when it exits.
+// It exits when its control socket closes, so a job never outlives its agent.
+//
+// The supervisor stops the job with ptrace, and polls its memory and storage.
+// Where a cgroup is delegated to the caller, the kernel also bounds the memory
+// between two polls.
 package sandbox

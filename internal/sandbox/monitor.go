@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"fmt"
 	"io/fs"
 	"os"
@@ -67,36 +66,6 @@ func listJobProcesses() []string {
 		}
 	}
 	return directories
-}
-
-// inspectThreads reports whether no thread of the job can write any more, and
-// whether one is running although it has no SIGSTOP to act on.
-func inspectThreads() (isQuiescent, isRunning bool) {
-	isQuiescent = true
-	for _, process := range listJobProcesses() {
-		threads, _ := filepath.Glob(process + "/task/*")
-		for _, thread := range threads {
-			status := readFields(thread + "/status")
-			state, _, _ := strings.Cut(status["State"], " ")
-			if strings.Contains("TtZX", state) || state == "D" && isWaitingInVfork(thread) {
-				continue
-			}
-			isQuiescent = false
-			pending, _ := strconv.ParseUint(status["ShdPnd"], 16, 64)
-			isRunning = isRunning || state != "D" && pending&(1<<(unix.SIGSTOP-1)) == 0
-		}
-	}
-	return isQuiescent, isRunning
-}
-
-// isWaitingInVfork reports whether a thread waits for a child to call exec. It
-// cannot stop while that child is stopped, and stops before it runs again.
-func isWaitingInVfork(thread string) bool {
-	content, _ := os.ReadFile(thread + "/syscall")
-	text, _, _ := bytes.Cut(content, []byte(" "))
-	number, err := strconv.Atoi(string(text))
-	const amd64Vfork = 58 // arm64 has none, and uses the number for no blocking call
-	return err == nil && (number == unix.SYS_CLONE || number == unix.SYS_CLONE3 || number == amd64Vfork)
 }
 
 // readFields parses a /proc file of "name: value" lines.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -17,6 +18,7 @@ import (
 // Sandbox is a running supervisor. It is safe for concurrent use.
 type Sandbox struct {
 	supervisor *exec.Cmd
+	cgroup     *cgroup
 	control    *os.File
 	// orderChanged has capacity 1.
 	orderChanged chan struct{}
@@ -47,11 +49,11 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		Path: "/proc/self/exe", Args: []string{supervisorName}, Env: []string{"GOMAXPROCS=2"},
 		Stdout: stdout, Stderr: stderr, ExtraFiles: []*os.File{remoteControl}, SysProcAttr: attributes,
 	}
-	err = s.supervisor.Start()
+	err = s.startSupervisor(spec.MemoryBytes)
 	remoteControl.Close()
 	if err != nil {
 		control.Close()
-		return nil, fmt.Errorf("create namespaces (are user namespaces enabled?): %w", err)
+		return nil, err
 	}
 	decoder := json.NewDecoder(control)
 	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, Executable: executable, OwnerID: ownerID})
@@ -62,6 +64,20 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 	}
 	go s.sendOrders()
 	return s, nil
+}
+
+func (s *Sandbox) startSupervisor(memoryBytes int64) (err error) {
+	if s.cgroup, err = createCgroup(memoryBytes); err != nil {
+		return fmt.Errorf("create cgroup: %w", err)
+	}
+	if attributes := s.supervisor.SysProcAttr; s.cgroup != nil {
+		attributes.UseCgroupFD, attributes.CgroupFD = true, int(s.cgroup.directory.Fd())
+	}
+	if err := s.supervisor.Start(); err != nil {
+		s.cgroup.remove()
+		return fmt.Errorf("create namespaces (are user namespaces enabled?): %w", err)
+	}
+	return nil
 }
 
 // buildSupervisorAttributes makes the supervisor root in its own user namespace.
@@ -124,10 +140,9 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 	s.control.Close()
 	// Process 1 is reaped only after every other process of its namespace.
 	err := s.supervisor.Wait()
-	if exit == nil {
-		exit = &Exit{Code: killedCode, Failure: fmt.Sprintf("the sandbox ended unexpectedly: %v", err)}
-	}
-	s.exit = *exit
+	unexpected := &Exit{Code: killedCode, Failure: fmt.Sprintf("the sandbox ended unexpectedly: %v", err)}
+	s.exit = *cmp.Or(s.cgroup.findViolation(), exit, unexpected)
+	s.cgroup.remove()
 }
 
 func (s *Sandbox) sendOrders() {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,11 +18,8 @@ import (
 
 const (
 	// A throttled job runs for its share of each throttlePeriod.
-	throttlePeriod    = 100 * time.Millisecond
-	pausePollInterval = time.Millisecond
-	// A stopped job can wake itself with a timer that sends SIGCONT. It is killed
-	// when maxWakeCount periods of one suspension find it running.
-	maxWakeCount = 10
+	throttlePeriod     = 100 * time.Millisecond
+	freezePollInterval = time.Millisecond
 
 	signalCodeBase = 128
 	killedCode     = signalCodeBase + int(unix.SIGKILL)
@@ -42,23 +40,29 @@ type supervisor struct {
 	setup   setup
 	encoder *json.Encoder
 	orders  chan order
-	// exits receives the command's exit and the limit violations. The first wins.
-	exits chan Exit
+	// violations receives the limit violations. The first wins.
+	violations chan Exit
+	// childSignals receives SIGCHLD, for each exit and each ptrace stop.
+	childSignals chan os.Signal
+	freezer      freezer
 
 	order               order
 	orderedAt           time.Time
+	commandPID          int
 	startedAt           time.Time // zero until the command starts
-	isStopped           bool
 	reportedPauseNumber uint64
-	wakeCount           int
 }
 
 func runSupervisor() {
+	runtime.LockOSThread() // for the freezer
 	// Handled signals are reset by exec, whereas the job would inherit ignored ones.
 	signal.Notify(make(chan os.Signal, 1))
 	control := os.NewFile(controlDescriptor, "control")
 	decoder := json.NewDecoder(control)
-	s := &supervisor{encoder: json.NewEncoder(control), orders: make(chan order), exits: make(chan Exit, 1)}
+	s := &supervisor{
+		encoder: json.NewEncoder(control), orders: make(chan order), violations: make(chan Exit, 1), childSignals: make(chan os.Signal, 1),
+	}
+	signal.Notify(s.childSignals, unix.SIGCHLD)
 	err := decoder.Decode(&s.setup)
 	if err == nil {
 		err = isolate(s.setup)
@@ -94,7 +98,12 @@ func (s *supervisor) superviseJob() Exit {
 		case s.order = <-s.orders:
 			s.orderedAt = time.Now()
 		case <-timer.C:
-		case exit := <-s.exits:
+		case <-s.childSignals:
+			if exit := s.collectChildren(); exit != nil {
+				return *exit
+			}
+			continue
+		case exit := <-s.violations:
 			return exit
 		}
 		delay, exit := s.followOrder()
@@ -116,49 +125,28 @@ func (s *supervisor) followOrder() (time.Duration, *Exit) {
 		}
 		s.startedAt = time.Now()
 	}
-	s.wakeCount = 0
 	elapsed := time.Since(s.startedAt) % throttlePeriod
-	runTime := time.Duration(s.order.Share * float64(throttlePeriod))
-	if elapsed >= runTime {
-		s.signalJob(unix.SIGSTOP)
-		return throttlePeriod - elapsed, nil
+	if runTime := time.Duration(s.order.Share * float64(throttlePeriod)); elapsed < runTime {
+		s.freezer.thaw()
+		return runTime - elapsed, nil
 	}
-	if s.isStopped {
-		s.signalJob(unix.SIGCONT)
-	}
-	return runTime - elapsed, nil
+	delay, exit := s.holdJob()
+	return min(delay, throttlePeriod-elapsed), exit
 }
 
 // holdJob keeps the job stopped, and reports a pause once it has taken effect.
 func (s *supervisor) holdJob() (time.Duration, *Exit) {
-	if !s.isStopped {
-		s.signalJob(unix.SIGSTOP)
+	if err := s.freezer.freeze(); err != nil {
+		return 0, &Exit{Code: killedCode, Failure: err.Error()}
 	}
-	isQuiescent, isRunning := inspectThreads()
-	if !isQuiescent {
-		s.signalJob(unix.SIGSTOP)
+	if !s.freezer.isQuiescent {
+		return freezePollInterval, nil
 	}
 	if s.order.PauseNumber != 0 && s.order.PauseNumber != s.reportedPauseNumber {
-		if !isQuiescent {
-			return pausePollInterval, nil
-		}
 		s.reportedPauseNumber = s.order.PauseNumber
 		s.sendEvent(event{PauseNumber: s.order.PauseNumber})
 	}
-	if isRunning {
-		s.wakeCount++
-	}
-	if s.wakeCount > maxWakeCount {
-		return 0, &Exit{Code: killedCode, Failure: "the job sent itself SIGCONT while it was suspended"}
-	}
-	return throttlePeriod, nil
-}
-
-// signalJob signals every other process. The kernel does so under the lock that
-// fork takes, so no new process escapes.
-func (s *supervisor) signalJob(number unix.Signal) {
-	_ = unix.Kill(-1, number) // fails only if there is no process
-	s.isStopped = number == unix.SIGSTOP
+	return leaseTimeout, nil
 }
 
 func (s *supervisor) startCommand() error {
@@ -171,41 +159,51 @@ func (s *supervisor) startCommand() error {
 	if err != nil && !errors.Is(err, exec.ErrDot) {
 		return err
 	}
-	// No-new-privileges is an attribute of the thread that forks.
-	runtime.LockOSThread()
-	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
+	// The filter belongs to the thread that forks, which therefore is not the freezer's.
+	forked := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		forked <- s.forkCommand(path)
+	}()
+	if err := <-forked; err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	go monitorLimit(s.violations, s.setup.checkMemory, memoryCheckInterval, 1)
+	go monitorLimit(s.violations, s.setup.checkStorage, storageCheckInterval, storageCheckCostRatio)
+	return nil
+}
+
+func (s *supervisor) forkCommand(path string) (err error) {
+	if err := installFilter(s.setup.StorageBytes); err != nil {
+		return err
 	}
 	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: s.setup.OwnerID, Size: 1}}
-	pid, err := syscall.ForkExec(path, s.setup.Command, &syscall.ProcAttr{
+	s.commandPID, err = syscall.ForkExec(path, s.setup.Command, &syscall.ProcAttr{
 		Env: s.setup.Environment, Files: []uintptr{0, 1, 2},
 		Sys: &syscall.SysProcAttr{
 			Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
 			Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
 		},
 	})
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	go s.reapProcesses(pid)
-	go monitorLimit(s.exits, s.setup.checkMemory, memoryCheckInterval, 1)
-	go monitorLimit(s.exits, s.setup.checkStorage, storageCheckInterval, storageCheckCostRatio)
-	return nil
+	return err
 }
 
-// reapProcesses collects orphans until the command itself exits.
-func (s *supervisor) reapProcesses(commandPID int) {
-	var status unix.WaitStatus
-	for pid := 0; pid != commandPID; {
-		pid, _ = unix.Wait4(-1, &status, unix.WALL, nil) // fails only with EINTR
+// collectChildren reaps orphans and records ptrace stops. It returns the command's exit, or nil.
+func (s *supervisor) collectChildren() *Exit {
+	for {
+		var status unix.WaitStatus
+		switch pid, _ := unix.Wait4(-1, &status, unix.WALL|unix.WNOHANG, nil); {
+		case pid <= 0:
+			return nil
+		case status.Stopped():
+			s.freezer.recordStop(pid, status)
+		case pid == s.commandPID:
+			exit := &Exit{Code: status.ExitStatus()}
+			if status.Signaled() {
+				exit.Code = signalCodeBase + int(status.Signal())
+			}
+			// A short job may break the limit between two checks.
+			return cmp.Or(s.setup.checkStorage(), exit)
+		}
 	}
-	exit := Exit{Code: status.ExitStatus()}
-	if status.Signaled() {
-		exit.Code = signalCodeBase + int(status.Signal())
-	}
-	// A short job may break the limit between two checks.
-	if violation := s.setup.checkStorage(); violation != nil {
-		exit = *violation
-	}
-	s.exits <- exit
 }

@@ -80,6 +80,14 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 		if ledger.IsStarted(task) && r.relayRunning(ctx, task, object) == nil {
 			return false, nil
 		}
+		if ledger.IsFinished(task) && task.Status != ledgerpb.Status_STATUS_SUCCEEDED && object.cells[task.Cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED {
+			// An instance that was stopped without a result leaves its logs on its cell, which may be moving them just now.
+			for range 2 {
+				if r.relayRunning(ctx, task, object) == nil {
+					return true, nil
+				}
+			}
+		}
 		if ledger.CompareVersions(object.Content, r.relayedContent) > 0 {
 			if err = r.relayAcknowledged(ctx); err == nil {
 				r.relayedContent = object.Content
@@ -106,7 +114,7 @@ func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object
 		if err == nil {
 			err = r.relaySegments(tree, "", fileSizes)
 		}
-		if err != nil || !r.follow {
+		if err != nil || !r.follow || ledger.IsFinished(task) {
 			return err
 		}
 		sleep(ctx, logPollInterval)

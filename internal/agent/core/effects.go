@@ -96,6 +96,8 @@ type Operation struct {
 	OutputCount uint64
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
+	// KeepsLogs tells a stop that the task has finished without this instance's result, so that its logs stay with the object.
+	KeepsLogs bool
 	// Scrub makes a check read every chunk.
 	Scrub bool
 	// IsCounted tells a check that the ledger counts this copy, so that its absence is a loss.

@@ -37,6 +37,9 @@ type job struct {
 	// prepared is the newest version written to those directories ahead of a move to this cell.
 	prepared *ledgerpb.Content
 
+	// hasUnsavedLogs is set if those directories hold logs that no result has committed.
+	hasUnsavedLogs bool
+
 	isVisited  bool
 	isObsolete bool
 }
@@ -155,6 +158,9 @@ func (c *Cell) removeInstance(j *job) {
 	if j.phase == phaseExited {
 		c.effects.ForgetExit(j.id)
 	}
+	hasCommittedResult := j.commit != nil && j.commit.purpose == PurposeResult && j.commit.content != nil &&
+		ledger.CompareVersions(c.findObject(j.id).getRecord().GetContent(), j.commit.content) == 0
+	j.hasUnsavedLogs = j.phase >= phaseRunning && j.origin.GetSpec().GetExec() != nil && !hasCommittedResult
 	j.phase = phaseAbsent
 	c.setDemand(j, load{})
 	c.grantPower(j, load{})
@@ -173,7 +179,7 @@ func (c *Cell) advanceAbsentJob(j *job) {
 			c.cancelOperation(j)
 		}
 	case j.directoryOwner != nil && (j.task == nil || j.prepared == nil):
-		c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner})
+		c.stopInstance(j)
 	case j.task == nil:
 		j.isObsolete = true
 	case c.isOwner(j):
@@ -190,6 +196,15 @@ func (c *Cell) advanceAbsentJob(j *job) {
 			c.startJobOperation(j, &Operation{Kind: OperationPrepare, Content: newest})
 		}
 	}
+}
+
+func (c *Cell) stopInstance(j *job) {
+	o := c.findObject(j.id)
+	keepsLogs := j.hasUnsavedLogs && o.getRecord().GetExpiresAt() != 0 && !o.isDeleting()
+	if j.hasUnsavedLogs = false; keepsLogs {
+		o.isStored = true
+	}
+	c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner, KeepsLogs: keepsLogs})
 }
 
 func (c *Cell) startInstance(j *job) {

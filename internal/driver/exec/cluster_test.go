@@ -41,6 +41,8 @@ func TestJobsOnCluster(t *testing.T) {
 		{"overrun is extended up to max_duration", testOverrun},
 		{"cooperating job moves from its last checkpoint", testCooperatingMove},
 		{"job that was moved before its first call starts again", testMoveBeforeFirstCall},
+		{"job that was moved before its only call makes it", testMoveBeforeOnlyCall},
+		{"cancelled job keeps its logs", testCancelledLogs},
 		{"logs continue after the agent is killed", testAgentRestart},
 		{"upload survives the loss of its cell and its server", testUploadFailover},
 	} {
@@ -245,12 +247,40 @@ func testCooperatingMove(t jobTest) {
 	}
 }
 
+// The next instance would find the step done, and never call.
+func testMoveBeforeOnlyCall(t jobTest) {
+	t.submit("single", newScriptSpec(`if test -e step; then exit; fi; touch step
+		if test $UMBRA_EPOCH = 1; then echo rendering; sleep 600; fi
+		echo | umbra job commit-output --name frame -`))
+	t.moveFrom(t.waitForLog("single", "rendering"), "single")
+	if outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "single"); err != nil || len(outputs) != 1 {
+		t.Errorf("outputs = %v, error = %v, expected the frame", outputs, err)
+	}
+}
+
+func testCancelledLogs(t jobTest) {
+	for requestID, script := range map[string]string{"unsaved": "echo first", "saved": "echo first; umbra job checkpoint"} {
+		t.submit(requestID, newScriptSpec(script+"; echo last; sleep 600"))
+		agent := t.cluster.FindProcess(t.waitForLog(requestID, "last"))
+		_, err := t.cluster.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: requestID})
+		t.requireNoError(err)
+		clustertest.WaitUntil(t, "the job's directories are removed", func() bool {
+			directories, _ := filepath.Glob(filepath.Join(agent.DataDirectory, "cells/*/jobs/*"))
+			return len(directories) == 0
+		})
+		if logs := t.readLogs(requestID, false); logs != "first\nlast\n" {
+			t.Errorf("%s: logs = %q, expected both lines", requestID, logs)
+		}
+	}
+}
+
+// The script hides its calls from the driver.
 func testMoveBeforeFirstCall(t jobTest) {
 	t.submit("early", newScriptSpec(`step=$(cat step 2>/dev/null || echo 0)
 		while test $step -lt 2; do
 			step=$((step + 1)); echo $step > step
 			if test $UMBRA_EPOCH = 1; then echo rendering; sleep 600; fi
-			echo | umbra job commit-output --name frame-$step -
+			group=job; echo | umbra $group commit-output --name frame-$step -
 		done`))
 	t.moveFrom(t.waitForLog("early", "rendering"), "early")
 	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "early")

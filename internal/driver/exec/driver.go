@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	probeLimitBytes = 64 << 20
-
 	sandboxInputDirectory = "/umbra/inputs"
 	sandboxSocketPath     = "/umbra/job.sock"
 )
@@ -49,23 +47,7 @@ func probeSandbox(config Config) error {
 	if index := slices.IndexFunc(config.PrivateDirectories, sandbox.IsVisible); index >= 0 {
 		return fmt.Errorf("%s is in a system directory that jobs can read", config.PrivateDirectories[index])
 	}
-	directory, err := os.MkdirTemp("", "umbra-probe")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(directory)
-	probe, err := sandbox.Start(context.Background(), sandbox.Spec{
-		Command: []string{"/bin/true"}, StateDirectory: directory,
-		StorageBytes: probeLimitBytes, MemoryBytes: probeLimitBytes, AllowNetwork: config.AllowNetwork,
-	}, os.Stderr, os.Stderr)
-	if err != nil {
-		return err
-	}
-	probe.SetShare(1)
-	if exit := probe.Wait(); exit != (sandbox.Exit{}) {
-		return fmt.Errorf("/bin/true exited with status %d: %s", exit.Code, exit.Failure)
-	}
-	return nil
+	return sandbox.Probe(config.AllowNetwork)
 }
 
 // Start implements [driver.Driver].

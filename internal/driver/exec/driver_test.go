@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -18,5 +20,29 @@ func TestFailedStartReturnsNilInstance(t *testing.T) {
 
 	if err == nil || started != nil {
 		t.Errorf("Start = %#v, %v, expected a nil instance and an error", started, err)
+	}
+}
+
+func TestProgramThatNamesTheSocketCooperatesFromItsStart(t *testing.T) {
+	for _, test := range []struct {
+		command, program string
+		expected         bool
+	}{
+		{"render | umbra job commit-output -", "", true},
+		{"curl --unix-socket /umbra/job.sock", "", true},
+		{"python3 /umbra/inputs/program", `run(["umbra", "job", "checkpoint"])`, true},
+		{"/umbra/inputs/program", `getenv("UMBRA_SOCKET")`, true},
+		{"/umbra/inputs/program", "count the umbra jobs", false},
+		{"sort /umbra/inputs/other", "umbra job checkpoint", false},
+	} {
+		spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", test.command}}, Inputs: []*ledgerpb.Input{{Path: "program"}}}
+		job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
+		requireNoError(t, os.WriteFile(filepath.Join(job.InputDirectory, "program"), []byte(test.program), 0o644))
+
+		points, err := loadConsistentPoints(job)
+
+		if err != nil || points.isExplicit != test.expected {
+			t.Errorf("%+v: isExplicit = %t, error = %v", test, points.isExplicit, err)
+		}
 	}
 }

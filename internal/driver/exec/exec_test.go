@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -21,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
 // Inside a sandbox, "umbra" is this test binary.
@@ -57,6 +59,12 @@ func runJobHelper(action string, arguments []string) error {
 		memory, err := unix.SysvShmAttach(id, 0, 0)
 		clear(memory)
 		return err
+	case "buffer":
+		return fillSocketBuffers()
+	case "syscalls":
+		return checkRefusedCalls()
+	case "inspect":
+		return recordStops()
 	case "wake":
 		return runWithWakeTimer()
 	case "spawn": // os/exec uses vfork
@@ -67,6 +75,42 @@ func runJobHelper(action string, arguments []string) error {
 		}
 	}
 	return client.Checkpoint(context.Background())
+}
+
+func fillSocketBuffers() error {
+	for data := make([]byte, 100<<10); ; {
+		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+		if err == nil {
+			_, err = unix.Write(pair[0], data)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func checkRefusedCalls() error {
+	for number, expected := range map[uintptr]unix.Errno{
+		unix.SYS_PTRACE: unix.ENOSYS, unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_KEYCTL: unix.ENOSYS, unix.SYS_PRLIMIT64: unix.EPERM,
+	} {
+		if _, _, errno := unix.Syscall6(number, uintptr(os.Getpid()), 0, 0, 0, 0, 0); errno != expected {
+			return fmt.Errorf("system call %d returned errno %d, expected %d", number, errno, expected)
+		}
+	}
+	return nil
+}
+
+// recordStops writes to "file" as it runs, and to "stops" whenever a stop has
+// interrupted its epoll_wait, which nothing else does.
+func recordStops() error {
+	poller, err := unix.EpollCreate1(0)
+	for count, stops := 0, ""; err == nil; count++ {
+		if _, waitErr := unix.EpollWait(poller, make([]unix.EpollEvent, 1), 5); waitErr != nil {
+			stops += "x"
+		}
+		err = errors.Join(os.WriteFile("stops", []byte(stops), 0o644), os.WriteFile("file", fmt.Append(nil, count), 0o644))
+	}
+	return err
 }
 
 // runWithWakeTimer keeps postponing a POSIX timer that sends SIGCONT, so the timer
@@ -270,9 +314,9 @@ func TestPauseHaltsEveryProcessAndDrainsLogs(t *testing.T) {
 }
 
 func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
-	j := startScript(t, `trap 'echo x >> continued' CONT; while :; do echo x >> file; sleep 0.001; done`)
+	j := startScript(t, `umbra inspect`)
 	j.SetPowerShare(0.3)
-	waitUntil(t, "the job was continued three times", func() bool { return len(j.readState("continued")) >= 6 })
+	waitUntil(t, "the job was stopped three times", func() bool { return len(j.readState("stops")) >= 3 })
 	j.SetPowerShare(0)
 	waitUntil(t, "the job stops writing", func() bool {
 		before := j.readState("file")
@@ -281,24 +325,54 @@ func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
 	})
 }
 
-func TestJobCannotKeepRunningThroughSuspension(t *testing.T) {
+func TestJobCannotWakeItselfWithSIGCONT(t *testing.T) {
 	j := startScript(t, "umbra wake")
-	waitUntil(t, "the timer is set", func() bool { return j.readLog(joblog.Stdout) != "" })
-	j.SetPowerShare(0)
-	// A starved process may miss its timer, and then stays stopped.
-	for {
+	for range 3 {
 		before := j.readLog(joblog.Stdout)
-		select {
-		case exit := <-j.exits:
-			if !strings.Contains(exit.Failure, "SIGCONT") {
-				t.Errorf("exit = %+v, expected a failure that names SIGCONT", exit)
-			}
-			return
-		case <-time.After(5 * time.Second):
-			if j.readLog(joblog.Stdout) == before {
-				return
-			}
+		waitUntil(t, "the timer is set", func() bool { return j.readLog(joblog.Stdout) != before })
+		j.pause()
+		before = j.readLog(joblog.Stdout)
+		time.Sleep(300 * time.Millisecond)
+		if after := j.readLog(joblog.Stdout); after != before {
+			t.Fatalf("the job printed %d bytes while it was stopped", len(after)-len(before))
 		}
+		j.Resume()
+	}
+}
+
+func TestThrottlingKeepsSignalsAndTheJobsOwnStops(t *testing.T) {
+	j := startScript(t, `sleep 600 & stopped=$!; kill -STOP $stopped
+		count=0; trap 'count=$((count + 1))' USR1
+		until test -e proceed; do sent=$((sent + 1)); kill -USR1 $$; echo > started; done
+		test $count = $sent; grep -q '^State:.[Tt]' /proc/$stopped/status`)
+	j.SetPowerShare(0.5)
+	waitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
+	for range 50 {
+		j.pause()
+		j.Resume()
+		time.Sleep(2 * time.Millisecond)
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+	j.requireSuccess()
+}
+
+func TestFilterRefusesSystemCalls(t *testing.T) {
+	j := startScript(t, "umbra syscalls; fallocate -l 1M small; fallocate -p -l 5G small; ! fallocate -l 65M large && ! fallocate -l 4097M large")
+	j.requireSuccess()
+}
+
+func TestJobHasAProcessLimit(t *testing.T) {
+	startScript(t, fmt.Sprintf("grep -Eq '^Max processes +%[1]d +%[1]d ' /proc/self/limits", sandbox.MaxProcessCount)).requireSuccess()
+}
+
+// Socket buffers belong to no process or file, so only the kernel can count them.
+func TestKernelEnforcesMemoryLimitInDelegatedCgroup(t *testing.T) {
+	if err := sandbox.CheckCgroups(); err != nil {
+		t.Skip(err)
+	}
+	j := startScript(t, "umbra buffer", func(spec *ledgerpb.Spec) { spec.MemoryBytes = 32 << 20 })
+	if exit := <-j.exits; !strings.Contains(exit.Failure, "the kernel killed the job for exceeding its memory_bytes=33554432") {
+		t.Errorf("exit = %+v, stdout = %q, expected a kill by the kernel", exit, j.readLog(joblog.Stdout))
 	}
 }
 

@@ -22,9 +22,10 @@ const explicitMarkerName = "explicit-checkpoints"
 // only during a request, and the job is held stopped until that is acknowledged:
 // a caller that timed out and went on would separate the state from the outputs.
 //
-// Until its first request a job cannot be told from an unmodified program, and is
-// checkpointed at any instant. If it has resumed from such a checkpoint, that
-// request shows that the state was not one of its choosing, and it starts again.
+// A job counts as cooperating from its start if its program names the job socket.
+// Any other is checkpointed at any instant until its first request. If it has
+// resumed from such a checkpoint, that request shows that the state was not one
+// of its choosing, and it starts again.
 type consistentPoints struct {
 	markerPath  string
 	isAutomatic bool
@@ -51,7 +52,8 @@ func loadConsistentPoints(job driver.Job) (*consistentPoints, error) {
 	case "":
 		_, markerErr := os.Stat(p.markerPath)
 		entries, err := os.ReadDir(job.StateDirectory)
-		p.isExplicit, p.hasUnchosenState = markerErr == nil, markerErr != nil && len(entries) > 0
+		p.isExplicit = markerErr == nil || namesJobSocket(job)
+		p.hasUnchosenState = !p.isExplicit && len(entries) > 0
 		return p, err
 	default:
 		return nil, fmt.Errorf("%s=%.40q, expected %q or %q",

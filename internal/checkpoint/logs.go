@@ -1,0 +1,67 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/kobalt-orbital/umbra/internal/durable"
+)
+
+const logDirectoryName = "logs"
+
+// GetLogDirectory returns the directory to which KeepLogs moves an object's logs.
+func (s *Store) GetLogDirectory(id ObjectID) string {
+	return filepath.Join(s.getObjectDirectory(id), logDirectoryName)
+}
+
+// KeepLogs durably links the files of directory, the logs of a job that ended
+// without a result, into an object. They are deleted with it, and not replicated.
+func (s *Store) KeepLogs(id ObjectID, directory string) error {
+	files, err := logDirectory(directory).listFiles()
+	if err != nil {
+		return err
+	}
+	destination := s.GetLogDirectory(id)
+	if err := durable.CreateDirectory(destination); err != nil {
+		return err
+	}
+	for _, info := range files {
+		file, err := os.Open(filepath.Join(directory, info.Path))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close(), os.Link(file.Name(), filepath.Join(destination, info.Path))); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(destination)
+}
+
+// logDirectory is a flat directory of growing files that only the agent writes.
+type logDirectory string
+
+func (d logDirectory) close() {}
+
+func (d logDirectory) listFiles() ([]FileInfo, error) {
+	entries, err := os.ReadDir(string(d))
+	var files []FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+			files = append(files, FileInfo{entry.Name(), info.Size()})
+		}
+	}
+	return files, classifyMissingFile(err)
+}
+
+func (d logDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {
+	file, err := os.OpenInRoot(string(d), path)
+	if err != nil {
+		return classifyMissingFile(err)
+	}
+	defer file.Close()
+	_, err = io.Copy(destination, io.NewSectionReader(file, offset, MaxTreeBytes))
+	return err
+}

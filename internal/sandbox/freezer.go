@@ -1,0 +1,127 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxEvasionCount is how many consecutive scans of a frozen job may find a thread
+// that is not traced. A job that forks needs two or three.
+const maxEvasionCount = 1000
+
+// freezer stops the job's threads by tracing them. A job can end a SIGSTOP, with
+// a timer that sends SIGCONT, but only the tracer can end a ptrace stop. Threads
+// are traced only while they are frozen, so a job at full power pays nothing.
+//
+// The kernel ties a tracee to one thread, so every method must run on the same one.
+type freezer struct {
+	isFrozen bool
+	// isQuiescent is set once no thread of the frozen job can run.
+	isQuiescent bool
+	// pendingSignals holds each thread that has reported its stop, with the signal that it was about to handle, or 0.
+	pendingSignals map[int]unix.Signal
+	evasionCount   int
+}
+
+// freeze asks every thread to stop. The caller repeats it until isQuiescent is set.
+func (f *freezer) freeze() error {
+	if f.isQuiescent {
+		return nil
+	}
+	threadIDs := listJobThreads()
+	isQuiescent, hasUntraced := true, false
+	for _, threadID := range threadIDs {
+		isStopped, wasTraced := stopThread(threadID)
+		isQuiescent, hasUntraced = isQuiescent && isStopped, hasUntraced || !wasTraced
+	}
+	// A thread may have forked and exited between the listing and its turn.
+	f.isQuiescent = isQuiescent && slices.Equal(threadIDs, listJobThreads())
+	if !hasUntraced {
+		f.evasionCount = 0
+	} else if f.isFrozen {
+		f.evasionCount++
+	}
+	f.isFrozen = true
+	if f.evasionCount > maxEvasionCount {
+		return fmt.Errorf("the job could not be stopped: %d scans in a row found a thread that was not traced", f.evasionCount)
+	}
+	return nil
+}
+
+// thaw resumes the stopped threads. recordStop resumes those that have yet to stop.
+func (f *freezer) thaw() {
+	for threadID, signal := range f.pendingSignals {
+		_ = callPtrace(unix.PTRACE_DETACH, threadID, uintptr(signal)) // fails only if the thread was killed
+	}
+	f.isFrozen, f.isQuiescent, f.pendingSignals = false, false, nil
+}
+
+// recordStop takes the wait status of a traced thread that has stopped.
+func (f *freezer) recordStop(threadID int, status unix.WaitStatus) {
+	var signal unix.Signal
+	if ptraceEvent := status >> 16; ptraceEvent == 0 {
+		signal = status.StopSignal()
+	}
+	if f.pendingSignals == nil {
+		f.pendingSignals = map[int]unix.Signal{}
+	}
+	if f.pendingSignals[threadID] = signal; !f.isFrozen {
+		f.thaw()
+	}
+}
+
+// stopThread interrupts a thread, and reports whether it had stopped or exited
+// already, and whether an earlier call had reached it.
+func stopThread(threadID int) (isStopped, wasTraced bool) {
+	if _, err := unix.PtraceGetEventMsg(threadID); err == nil { // succeeds only in a ptrace stop
+		return true, true
+	}
+	// With these options, a child of a traced thread starts stopped.
+	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+	isNew := callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
+	isTraced := unix.PtraceInterrupt(threadID) == nil
+	if isNew {
+		return false, false
+	}
+	directory := "/proc/" + strconv.Itoa(threadID)
+	state, _, _ := strings.Cut(readFields(directory + "/status")["State"], " ")
+	if state == "Z" || state == "X" {
+		return true, true
+	}
+	return isTraced && state == "D" && isWaitingInVfork(directory), isTraced
+}
+
+func callPtrace(request, threadID int, data uintptr) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(threadID), 0, data, 0, 0); errno != 0 {
+		return os.NewSyscallError("ptrace", errno)
+	}
+	return nil
+}
+
+func listJobThreads() (threadIDs []int) {
+	for _, process := range listJobProcesses() {
+		paths, _ := filepath.Glob(process + "/task/*")
+		for _, path := range paths {
+			threadID, _ := strconv.Atoi(filepath.Base(path))
+			threadIDs = append(threadIDs, threadID)
+		}
+	}
+	return threadIDs
+}
+
+// isWaitingInVfork reports whether a thread waits for a child to call exec. It
+// cannot stop while that child is stopped, and stops before it runs again.
+func isWaitingInVfork(threadDirectory string) bool {
+	content, _ := os.ReadFile(threadDirectory + "/syscall")
+	text, _, _ := bytes.Cut(content, []byte(" "))
+	number, err := strconv.Atoi(string(text))
+	const amd64Vfork = 58 // arm64 has none, and uses the number for no blocking call
+	return err == nil && (number == unix.SYS_CLONE || number == unix.SYS_CLONE3 || number == amd64Vfork)
+}
