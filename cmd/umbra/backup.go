@@ -102,20 +102,29 @@ func newBackupRestoreCommand() *cobra.Command {
 		Use: "restore FILE", Short: "Fill the empty data directory of a stopped server from a backup", Args: cobra.ExactArgs(1),
 		Long: `Stop every server and move its data directory aside. Run this on each server, and
 start them. Once "umbra backup report" shows an inventory from every cell, run
-"umbra backup finish". Changes since the backup are lost.`,
-		Example: "  umbra backup restore ledger.backup --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
+"umbra backup finish". Changes since the backup are lost.
+
+If a host is gone or has a new address, pass the same --servers on every server.`,
+		Example: `  umbra backup restore ledger.backup --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data
+  umbra backup restore ledger.backup --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data \
+    --name d --servers b=10.0.0.2:7443,c=10.0.0.3:7443,d=10.0.0.4:7443`,
 	}
 	var config server.Config
 	addServerDirectoryFlags(command, &config)
-	name := command.Flags().String("name", "", "also restore the lost credentials of the server with this `name`")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	var options server.RestoreOptions
+	command.Flags().StringVar(&options.Name, "name", "", "also issue the credentials of the server with this `name`, if it has none")
+	servers := command.Flags().StringSlice("servers", nil, "every server of the restored cluster, as `NAME=HOST:PORT` (default: the same as before)")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if options.Servers, err = parseServers(*servers); err != nil {
+			return err
+		}
 		file, err := backup.Open(arguments[0])
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelError}))
-		shards, otherServers, err := server.RestoreBackup(command.Context(), config, file, *name)
+		shards, otherServers, err := server.RestoreBackup(command.Context(), config, file, options)
 		if err != nil {
 			return err
 		}

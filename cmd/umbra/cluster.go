@@ -2,13 +2,10 @@ package main
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -109,27 +106,4 @@ func newTransferLeadershipCommand() *cobra.Command {
 		return printOutcome(command, response, err, "%s leads shard %d.", response.GetLeader(), request.Shard)
 	})
 	return command
-}
-
-// printOutcome returns err if it is not nil, and otherwise prints response as JSON or as one formatted line.
-func printOutcome(command *cobra.Command, response proto.Message, err error, format string, arguments ...any) error {
-	if err != nil {
-		return err
-	}
-	return printResult(command, response, func(rows *table) { rows.addRow(fmt.Sprintf(format, arguments...)) })
-}
-
-// parseEnumArgument returns the value of Enum that formatEnum spells as text, in any letter case.
-func parseEnumArgument[Enum interface {
-	~int32
-	protoreflect.Enum
-}](name, text string) (Enum, error) {
-	var choices []string
-	for value := Enum(1); int(value) < value.Descriptor().Values().Len(); value++ {
-		if strings.EqualFold(formatEnum(value), text) {
-			return value, nil
-		}
-		choices = append(choices, strings.ToLower(formatEnum(value)))
-	}
-	return 0, newUsageError("%s is %q, expected one of: %s", name, text, strings.Join(choices, ", "))
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/demo"
 )
@@ -21,10 +20,7 @@ and checks the recorded history. Exits 0 only if no promise was violated.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options := demo.Options{Directory: outputDirectory, Output: command.OutOrStdout()}
-			if file, isFile := options.Output.(*os.File); isFile && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb" {
-				_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
-				options.IsTerminal = err == nil
-			}
+			options.IsTerminal = isTerminalWriter(options.Output) && os.Getenv("NO_COLOR") == "" && os.Getenv("TERM") != "dumb"
 			if outputDirectory != "" {
 				err = os.MkdirAll(outputDirectory, 0o755)
 			} else {

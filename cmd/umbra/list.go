@@ -42,6 +42,13 @@ func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], h
 	return finish(nil)
 }
 
+func refuseCSVWithJSON(command *cobra.Command, _ []string) error {
+	if isCSV, _ := command.Flags().GetBool("csv"); isCSV && isJSONRequested(command) {
+		return newUsageError("--csv and --json exclude each other")
+	}
+	return nil
+}
+
 // printCSV prints items as RFC 4180 CSV.
 func printCSV[Item any](destination io.Writer, items iter.Seq2[Item, error], headers []any, formatRow func(Item) []any) error {
 	output := bufio.NewWriter(destination)
@@ -75,3 +82,13 @@ func formatCSVRecord(values []any) string {
 }
 
 var formulaStartPattern = regexp.MustCompile(`(^|;)([\pZ"]*[=+\-@＝＋－＠])`)
+
+func iterateSlice[Item any](items []Item) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for _, item := range items {
+			if !yield(item, nil) {
+				return
+			}
+		}
+	}
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 )
 
@@ -111,12 +110,10 @@ func formatCount(count int, noun string) string {
 	return strconv.Itoa(count) + " " + noun + "s"
 }
 
-// formatEnum returns an enum value without its type's prefix, as in "RUNNING", or "" for the zero value.
-func formatEnum(value protoreflect.Enum) string {
-	values := value.Descriptor().Values()
-	if value.Number() == 0 {
-		return ""
+// printOutcome returns err if it is not nil, and otherwise prints response as JSON or as one formatted line.
+func printOutcome(command *cobra.Command, response proto.Message, err error, format string, arguments ...any) error {
+	if err != nil {
+		return err
 	}
-	prefix := strings.TrimSuffix(string(values.ByNumber(0).Name()), "UNSPECIFIED")
-	return strings.TrimPrefix(fmt.Sprint(value), prefix)
+	return printResult(command, response, func(rows *table) { rows.addRow(fmt.Sprintf(format, arguments...)) })
 }

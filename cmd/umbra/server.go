@@ -45,8 +45,12 @@ JSON lines on standard error.`,
 	flags.StringVar(&config.ListenAddress, "listen", "", "`host:port` to listen on (default: the server's address in the cluster)")
 	flags.Var(newBytesValue(&config.FeedBytes), "watch-history", "size of each shard's past commits from which a watch can resume (default: 512MiB)")
 	flags.StringVar(&faultSocket, "fault-socket", "", "`path` of a Unix socket through which tests inject faults")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	addLogLevelFlag(command, &logLevel)
 	return command
+}
+
+func addLogLevelFlag(command *cobra.Command, level *slog.Level) {
+	command.Flags().TextVar(level, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 }
 
 func addServerDirectoryFlags(command *cobra.Command, config *server.Config) {

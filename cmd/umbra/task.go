@@ -1,16 +1,11 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/taskfile"
 )
 
 func newTaskCommand() *cobra.Command {
@@ -91,81 +86,4 @@ func newTaskHistoryCommand() *cobra.Command {
 			})
 		}),
 	}
-}
-
-// filterFlags selects tasks.
-type filterFlags struct {
-	labels, states, outcomes []string
-	cell                     string
-}
-
-func addFilterFlags(command *cobra.Command) *filterFlags {
-	filter, flags := &filterFlags{}, command.Flags()
-	flags.StringArrayVarP(&filter.labels, "label", "l", nil, "only tasks with this label, as `KEY=VALUE`; repeat it to require several")
-	flags.StringSliceVar(&filter.states, "state", nil, "only tasks in one of these `states`, such as pending,running")
-	flags.StringSliceVar(&filter.outcomes, "outcome", nil, "only tasks with one of these `outcomes`, such as deferred,needs_approval")
-	flags.StringVar(&filter.cell, "cell", "", "only tasks on the cell with this `name`")
-	completeFlag(command, "state", listEnumNames[umbrav1.TaskState]()...)
-	completeFlag(command, "outcome", listEnumNames[umbrav1.Outcome]()...)
-	return filter
-}
-
-func (f *filterFlags) isEmpty() bool {
-	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell == ""
-}
-
-func (f *filterFlags) newFilter(tenant string, requestIDs []string) (filter *umbrav1.TaskFilter, err error) {
-	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, RequestIds: requestIDs}
-	if err := taskfile.MergePairs(&filter.Labels, f.labels); err != nil {
-		return nil, newUsageError("--label: %w", err)
-	}
-	if len(filter.Labels) < len(f.labels) {
-		return nil, newUsageError("--label names a key twice, and a task has one value for each key")
-	}
-	if filter.States, err = parseEnums[umbrav1.TaskState]("--state", f.states); err != nil {
-		return nil, err
-	}
-	filter.Outcomes, err = parseEnums[umbrav1.Outcome]("--outcome", f.outcomes)
-	return filter, err
-}
-
-type protoEnum interface {
-	~int32
-	protoreflect.Enum
-}
-
-// listEnumNames returns the short, lower-case names of an enum's values from 1 on.
-func listEnumNames[Enum protoEnum]() []string {
-	var names []string
-	for number := 1; number < Enum(0).Descriptor().Values().Len(); number++ {
-		names = append(names, strings.ToLower(formatEnum(Enum(number))))
-	}
-	return names
-}
-
-func parseEnums[Enum protoEnum](flagName string, texts []string) ([]Enum, error) {
-	valueByName := map[string]Enum{}
-	for index, name := range listEnumNames[Enum]() {
-		valueByName[name], valueByName[strings.ToLower(fmt.Sprint(Enum(index+1)))] = Enum(index+1), Enum(index+1)
-	}
-	var values []Enum
-	for _, text := range texts {
-		value, ok := valueByName[strings.ReplaceAll(strings.ToLower(strings.TrimSpace(text)), "-", "_")]
-		if !ok {
-			return nil, newUsageError("%s is %q, expected one of %s", flagName, text, strings.Join(listEnumNames[Enum](), ", "))
-		}
-		values = append(values, value)
-	}
-	return values, nil
-}
-
-func collectTasks(ctx context.Context, cluster *connection, filter *umbrav1.TaskFilter) ([]*umbrav1.Task, error) {
-	var tasks []*umbrav1.Task
-	for task, err := range cluster.ListTasks(ctx, filter) {
-		if err != nil {
-			return nil, err
-		}
-		tasks = append(tasks, task)
-	}
-	return tasks, nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"iter"
 
 	"time"
 
@@ -25,6 +24,7 @@ func newTaskListCommand() *cobra.Command {
 	flags := addFilterFlags(command)
 	limit := command.Flags().Uint("limit", 0, "print at most this many tasks (default: all)")
 	isCSV := command.Flags().Bool("csv", false, "print CSV with each task's usage, safe to open in a spreadsheet")
+	command.PreRunE = refuseCSVWithJSON
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 		filter, err := flags.newFilter(cluster.tenant, nil)
 		if err != nil {
@@ -88,16 +88,6 @@ func printTaskTable(command *cobra.Command, tasks []*umbrav1.Task) error {
 		return nil
 	}
 	return printList(command, iterateSlice(tasks), taskHeaders, formatTaskRow)
-}
-
-func iterateSlice[Item any](items []Item) iter.Seq2[Item, error] {
-	return func(yield func(Item, error) bool) {
-		for _, item := range items {
-			if !yield(item, nil) {
-				return
-			}
-		}
-	}
 }
 
 // checkNoneFailed returns an error if a task has finished without success.

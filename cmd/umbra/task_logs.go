@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -12,10 +15,11 @@ import (
 func newTaskLogsCommand() *cobra.Command {
 	var follow bool
 	command := &cobra.Command{
-		Use:     "logs REQUEST_ID",
-		Short:   "Print a job's stdout to standard output, and its stderr to standard error",
-		Example: "  umbra task logs mosaic-17 --follow",
-		Args:    cobra.ExactArgs(1),
+		Use:               "logs ID",
+		Short:             "Print a job's stdout to standard output, and its stderr to standard error",
+		Example:           "  umbra task logs mosaic-17 --follow",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			return cluster.ReadLogs(command.Context(), cluster.tenant, arguments[0], follow, func(piece *umbrav1.ReadLogsResponse) error {
 				return printLogPiece(command, piece)
@@ -39,20 +43,22 @@ func printLogPiece(command *cobra.Command, piece *umbrav1.ReadLogsResponse) erro
 	}
 	data := piece.Data
 	if isTerminalWriter(output) {
-		data = replaceControlBytes(data)
+		data = replaceControlCharacters(data)
 	}
 	_, err := output.Write(data)
 	return err
 }
 
-// replaceControlBytes keeps a job's text from sending escape sequences to a terminal.
-func replaceControlBytes(data []byte) []byte {
+// replaceControlCharacters keeps a job's text from sending escape sequences to a
+// terminal, in their 7-bit or 8-bit form. An invalid byte, which may be half of a
+// character that two pieces share, becomes U+FFFD.
+func replaceControlCharacters(data []byte) []byte {
 	replaced := make([]byte, 0, len(data))
-	for _, value := range data {
-		if value < ' ' && value != '\n' && value != '\r' && value != '\t' {
-			replaced = append(replaced, '^', '@'+value)
+	for _, character := range string(data) {
+		if unicode.IsControl(character) && !strings.ContainsRune("\n\r\t", character) {
+			replaced = append(replaced, escapeText(string(character))...)
 		} else {
-			replaced = append(replaced, value)
+			replaced = utf8.AppendRune(replaced, character)
 		}
 	}
 	return replaced

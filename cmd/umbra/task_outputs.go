@@ -14,13 +14,14 @@ import (
 func newTaskOutputsCommand() *cobra.Command {
 	var outputDirectory string
 	command := &cobra.Command{
-		Use:   "outputs REQUEST_ID [NAME...]",
+		Use:   "outputs ID [NAME...]",
 		Short: "List or download a task's committed outputs",
 		Long: `List a task's committed outputs, also while it runs. A NAME selects an output,
 or all those in a directory. With --output they are downloaded too; run the
 command again to resume, or to get the outputs that were committed since.`,
-		Example: "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results",
-		Args:    cobra.MinimumNArgs(1),
+		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results",
+		Args:              cobra.MinimumNArgs(1),
+		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			outputs, err := cluster.ListOutputs(command.Context(), cluster.tenant, arguments[0])
 			if err == nil && len(arguments) > 1 {
@@ -59,14 +60,7 @@ func selectOutputs(outputs []*umbrav1.OutputFile, names []string) ([]*umbrav1.Ou
 }
 
 func printOutputs(command *cobra.Command, outputs []*umbrav1.OutputFile) error {
-	items := func(yield func(*umbrav1.OutputFile, error) bool) {
-		for _, output := range outputs {
-			if !yield(output, nil) {
-				return
-			}
-		}
-	}
-	return printList(command, items, []any{"NAME", "SIZE"}, func(output *umbrav1.OutputFile) []any {
+	return printList(command, iterateSlice(outputs), []any{"NAME", "SIZE"}, func(output *umbrav1.OutputFile) []any {
 		return []any{output.Name, units.FormatBytes(output.SizeBytes)}
 	})
 }

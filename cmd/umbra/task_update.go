@@ -37,28 +37,6 @@ func mapTasks(count int, fetch func(index int) (*umbrav1.Task, error)) ([]*umbra
 	return slices.DeleteFunc(tasks, func(task *umbrav1.Task) bool { return task == nil }), errors.Join(errs...)
 }
 
-// selectTasks returns the named tasks, with only their keys set, or else those that match the filter.
-func selectTasks(command *cobra.Command, cluster *connection, requestIDs []string, flags *filterFlags) ([]*umbrav1.Task, error) {
-	if (len(requestIDs) == 0) == flags.isEmpty() {
-		return nil, newUsageError("expected either task IDs or a filter such as --label")
-	}
-	var tasks []*umbrav1.Task
-	for _, requestID := range slices.Compact(slices.Sorted(slices.Values(requestIDs))) {
-		tasks = append(tasks, &umbrav1.Task{Tenant: cluster.tenant, RequestId: requestID})
-	}
-	if len(tasks) > 0 {
-		return tasks, nil
-	}
-	filter, err := flags.newFilter(cluster.tenant, nil)
-	if err != nil {
-		return nil, err
-	}
-	if tasks, err = collectTasks(command.Context(), cluster, filter); err == nil && len(tasks) == 0 {
-		err = exitError{errors.New("no task matches the filter"), exitNotFound}
-	}
-	return tasks, err
-}
-
 func newTaskCancelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:               "cancel {ID... | --label KEY=VALUE}",

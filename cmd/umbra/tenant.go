@@ -2,10 +2,8 @@ package main
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/units"
@@ -25,18 +23,9 @@ func newTenantCreateCommand() *cobra.Command {
 		Use: "create NAME", Short: "Create a tenant, and print its token", Args: cobra.ExactArgs(1),
 		Example: "  UMBRA_TOKEN=$(umbra tenant create korin-survey --lifetime 90d) umbra task list",
 	}
-	var lifetime time.Duration
-	command.Flags().Var(newDurationValue(&lifetime), "lifetime", "lifetime of the token (default: unlimited)")
-	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-		request := &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: arguments[0]}
-		if lifetime > 0 {
-			request.Lifetime = durationpb.New(lifetime)
-		}
-		response, err := cluster.Tokens.CreateToken(command.Context(), request)
-		if err != nil {
-			return err
-		}
-		return printResult(command, response, func(rows *table) { rows.addRow(response.Token) })
+	createToken := addLifetimeFlag(command)
+	command.RunE = runConnected(connectAsOperator, func(_ *cobra.Command, cluster *connection, arguments []string) error {
+		return createToken(cluster, umbrav1.Role_ROLE_TENANT, arguments[0])
 	})
 	return command
 }
@@ -93,6 +82,7 @@ func newTenantListCommand() *cobra.Command {
 		Example: "  umbra tenant list --csv > usage.csv",
 	}
 	isCSV := command.Flags().Bool("csv", false, "print CSV that is safe to open in a spreadsheet")
+	command.PreRunE = refuseCSVWithJSON
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
 		usages := cluster.ListUsage(command.Context())
 		if *isCSV {

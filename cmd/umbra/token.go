@@ -25,21 +25,29 @@ func newTokenCreateCommand() *cobra.Command {
 		Use: "create tenant|approver|publisher|operator|monitor NAME", Short: "Print a new token for a tenant or a named holder", Args: cobra.ExactArgs(2),
 		Example: "  umbra token create approver alice --lifetime 90d",
 	}
-	var lifetime time.Duration
-	command.Flags().Var(newDurationValue(&lifetime), "lifetime", "lifetime of the token (default: unlimited)")
-	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-		role, err := parseEnumArgument[umbrav1.Role]("the role", arguments[0])
+	createToken := addLifetimeFlag(command)
+	command.RunE = runConnected(connectAsOperator, func(_ *cobra.Command, cluster *connection, arguments []string) error {
+		role, err := parseEnum[umbrav1.Role]("the role", arguments[0])
 		if err != nil {
 			return err
 		}
-		request := &umbrav1.CreateTokenRequest{Role: role, Name: arguments[1], Lifetime: durationpb.New(lifetime)}
+		return createToken(cluster, role, arguments[1])
+	})
+	return command
+}
+
+// addLifetimeFlag adds --lifetime. The returned function creates a token with that lifetime, and prints it.
+func addLifetimeFlag(command *cobra.Command) (createToken func(cluster *connection, role umbrav1.Role, name string) error) {
+	var lifetime time.Duration
+	command.Flags().Var(newDurationValue(&lifetime), "lifetime", "lifetime of the token (default: unlimited)")
+	return func(cluster *connection, role umbrav1.Role, name string) error {
+		request := &umbrav1.CreateTokenRequest{Role: role, Name: name, Lifetime: durationpb.New(lifetime)}
 		if role == umbrav1.Role_ROLE_TENANT {
-			request.Tenant = arguments[1]
+			request.Tenant = name
 		}
 		response, err := cluster.Tokens.CreateToken(command.Context(), request)
 		return printOutcome(command, response, err, "%s", response.GetToken())
-	})
-	return command
+	}
 }
 
 var tokenHeaders = []any{"ID", "ROLE", "NAME", "CREATED", "EXPIRES"}
@@ -48,6 +56,8 @@ func formatTokenRow(info *umbrav1.TokenInfo) []any {
 	expiry := cmp.Or(formatTime(info.ExpiresAt), "never")
 	if info.Revoked {
 		expiry = "revoked"
+	} else if info.Retiring {
+		expiry = "when the key rotation finishes"
 	}
 	return []any{info.Id, strings.ToLower(formatEnum(info.Role)), info.Name, formatTime(info.CreatedAt), expiry}
 }
@@ -82,12 +92,36 @@ func newTokenShowCommand() *cobra.Command {
 }
 
 func newTokenRevokeCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use: "revoke ID", Short: "Revoke an API token or a join token", Args: cobra.ExactArgs(1),
 		Example: "  umbra token revoke 3kxq7m2hzb5wcd4t",
-		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			response, err := cluster.Tokens.RevokeToken(command.Context(), &umbrav1.RevokeTokenRequest{Id: arguments[0]})
-			return printOutcome(command, response, err, "Revoked token %s.", arguments[0])
-		}),
 	}
+	request := &umbrav1.RevokeTokenRequest{}
+	command.Flags().BoolVar(&request.Force, "force", false, "accept an ID that is not in the list, such as that of the first operator token")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		request.Id = arguments[0]
+		response, err := cluster.Tokens.RevokeToken(command.Context(), request)
+		return printOutcome(command, response, err, "Revoked token %s.", request.Id)
+	})
+	return command
+}
+
+func newTokenRotateKeyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "rotate-key begin|finish", Short: "Perform one step of the replacement of the key that signs tokens", Args: cobra.ExactArgs(1),
+		Long: `Replace the key that signs tokens. After "begin" a new key signs, and earlier tokens
+stay valid. Give each holder a new token, and revoke the old one. "finish" invalidates
+every earlier token, so run it with a new operator token.`,
+		Example: "  umbra token rotate-key begin\n  UMBRA_TOKEN=$(umbra token create operator alice) umbra token rotate-key finish",
+	}
+	request := &umbrav1.RotateTokenKeyRequest{}
+	command.Flags().BoolVar(&request.Force, "force", false, "finish although 'token list' shows valid tokens of the old key")
+	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) (err error) {
+		if request.Step, err = parseEnum[umbrav1.KeyRotationStep]("the step", arguments[0]); err != nil {
+			return err
+		}
+		response, err := cluster.Tokens.RotateTokenKey(command.Context(), request)
+		return printOutcome(command, response, err, "Completed the step %s.", arguments[0])
+	})
+	return command
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"io"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		Use:           "umbra",
 		Short:         "Schedule jobs on orbiting platforms within their power and heat limits",
 		Example:       "  umbra demo",
+		Version:       readVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -34,12 +36,12 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand()),
 		addSubcommands(newLimitCommand(), newLimitSetCommand()),
 		addSubcommands(newTenantCommand(), newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand()),
-		addSubcommands(newTokenCommand(), newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand()),
+		addSubcommands(newTokenCommand(), newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand(), newTokenRotateKeyCommand()),
 		addSubcommands(newBackupCommand(),
 			newBackupCreateCommand(), newBackupVerifyCommand(), newBackupRestoreCommand(), newBackupReportCommand(), newBackupFinishCommand()),
 		addSubcommands(newClusterCommand(),
 			newClusterStatusCommand(), newCheckRestartCommand(), newTransferLeadershipCommand(),
-			newClusterInitCommand(), newJoinTokenCommand(), newJoinCommand(), newRotateAuthorityCommand(), newRevokeNodeCommand(), newRescueTokenCommand(),
+			newClusterInitCommand(), newJoinTokenCommand(), newJoinCommand(), newRotateAuthorityCommand(), newRevokeNodeCommand(), newRescueTokenCommand(), newSetAddressesCommand(),
 			newSetReplicasCommand(), newRemoveServerCommand(), newAddShardCommand(), newRebalanceCommand(), newRecoverCommand(),
 			newAddPlatformCommand(), newDrainPlatformCommand(), newRetirePlatformCommand(),
 			newPolicyCommand(), newAuditCommand(),
@@ -65,4 +67,12 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 func addSubcommands(parent *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {
 	parent.AddCommand(subcommands...)
 	return parent
+}
+
+// readVersion returns the module version that the go command stamps: a release's tag, or else a commit's time and hash.
+func readVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "unknown"
 }

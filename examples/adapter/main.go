@@ -26,8 +26,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/enroll"
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/hardware"
 )
 
 const pollInterval = 100 * time.Millisecond
@@ -53,29 +52,23 @@ func main() {
 }
 
 func runAdapter(ctx context.Context, o options) error {
-	node, err := pki.LoadCredentials(o.credentialsDirectory)
+	node, err := hardware.Open(o.credentialsDirectory)
 	if err != nil {
 		return err
 	}
-	cluster, err := client.New(&client.Config{Endpoints: node.Bundle().ServerAddresses},
-		client.Options{TLS: node.NewClientConfig(pki.ExpectRole(pki.RoleServer))})
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
+	defer node.Close()
 	listener, err := net.Listen("tcp", o.listenAddress)
 	if err != nil {
 		return err
 	}
 	latest := newLatestTelemetry()
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(node.NewPublicServerConfig(func([]string) string { return "h2" }))))
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(node.NewServerConfig())))
 	umbrav1.RegisterHardwareServiceServer(server, &sensor{latest: latest})
 
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, server.Stop)
 	group.Go(func() error { return server.Serve(listener) })
-	group.Go(func() error { enroll.RunRenewal(ctx, node, new(net.Dialer).DialContext); return nil })
-	group.Go(func() error { publishVersions(ctx, cluster, latest); return nil })
+	group.Go(func() error { publishVersions(ctx, node.Telemetry, latest); return nil })
 	pollFile(ctx, o, latest)
 	return group.Wait()
 }
@@ -107,12 +100,12 @@ func pollFile(ctx context.Context, o options, latest *latestTelemetry) {
 }
 
 // publishVersions resends the newest version until it commits. The client fails over and backs off.
-func publishVersions(ctx context.Context, cluster *client.Client, latest *latestTelemetry) {
+func publishVersions(ctx context.Context, telemetry umbrav1.TelemetryServiceClient, latest *latestTelemetry) {
 	for ctx.Err() == nil {
 		request, replaced := latest.load()
 		if request != nil {
 			attemptCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
-			_, err := cluster.Telemetry.PublishTelemetry(attemptCtx, request)
+			_, err := telemetry.PublishTelemetry(attemptCtx, request)
 			cancel()
 			if err != nil && ctx.Err() == nil {
 				slog.Error("publication failed", "sequence", request.Sequence, "error", err)

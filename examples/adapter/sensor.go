@@ -2,6 +2,7 @@ package main
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/hardware"
 )
 
 // latestTelemetry holds the newest version of the file.
@@ -43,9 +44,9 @@ type sensor struct {
 // Sense sends an agent the readings of the cells in its certificate. It ends
 // the stream when they expire, which makes the agent fall back to a lower limit.
 func (s *sensor) Sense(stream umbrav1.HardwareService_SenseServer) error {
-	agent, ok := pki.GetCallerIdentity(stream.Context())
-	if !ok || agent.Role != pki.RoleAgent {
-		return status.Error(codes.Unauthenticated, "the call requires an agent's certificate")
+	cells, err := hardware.ListCallerCells(stream.Context())
+	if err != nil {
+		return err
 	}
 	// Real hardware meters itself, so the agent's draw and job events are discarded.
 	go func() {
@@ -61,7 +62,7 @@ func (s *sensor) Sense(stream umbrav1.HardwareService_SenseServer) error {
 		}
 		response := &umbrav1.SenseResponse{} // Without a backplane address, cells dial each other directly.
 		for _, cell := range request.Cells {
-			if agent.HasCell(cell.Cell) {
+			if _, isOwn := slices.BinarySearch(cells, cell.Cell); isOwn {
 				response.Readings = append(response.Readings, newReading(cell))
 			}
 		}

@@ -2,7 +2,7 @@
 //
 // A token is a JWT signed with the cluster's Ed25519 key. Verification needs
 // only the public key, so it works on every server while shard 0 is down.
-// Revocation is the caller's check, by Claims.ID.
+// Revocation is the caller's check, by Claims.ID and Claims.KeyGeneration.
 package auth
 
 import (
@@ -44,6 +44,8 @@ type Claims struct {
 	Role   Role   `json:"role"`
 	Tenant string `json:"tenant,omitempty"`
 	Join   *Join  `json:"join,omitempty"`
+	// KeyGeneration counts the rotations of the cluster's key before the token was signed.
+	KeyGeneration uint32 `json:"key,omitempty"`
 }
 
 // Join names the node that a join token admits, and tells it where the cluster is.
@@ -88,15 +90,15 @@ const maxCachedTokens = 400_000
 // Verifier verifies tokens. It caches the valid ones, because a signature check
 // costs more than the rest of a submission. It is safe for concurrent use.
 type Verifier struct {
-	key         ed25519.PublicKey
+	findKey     func(generation uint32) ed25519.PublicKey
 	parser      *jwt.Parser
 	cache       sync.Map // token to *Claims
 	cachedCount atomic.Int64
 }
 
-// NewVerifier returns a verifier for tokens signed with the private half of key.
-func NewVerifier(key ed25519.PublicKey) *Verifier {
-	return &Verifier{key: key, parser: jwt.NewParser(
+// NewVerifier returns a verifier. findKey returns the public key of a generation, or nil.
+func NewVerifier(findKey func(generation uint32) ed25519.PublicKey) *Verifier {
+	return &Verifier{findKey: findKey, parser: jwt.NewParser(
 		jwt.WithValidMethods([]string{jwt.SigningMethodEdDSA.Alg()}),
 		jwt.WithStrictDecoding(),
 		// VerifyToken checks the expiry itself, on cached tokens too.
@@ -122,8 +124,8 @@ func (v *Verifier) verifySignature(token string) (*Claims, error) {
 		return cached.(*Claims), nil
 	}
 	claims := &Claims{}
-	if _, err := v.parser.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return v.key, nil }); err != nil {
-		return nil, errors.New("token is malformed or was not issued by this cluster")
+	if _, err := v.parser.ParseWithClaims(token, claims, func(*jwt.Token) (any, error) { return v.findKey(claims.KeyGeneration), nil }); err != nil {
+		return nil, errors.New("token is malformed, or is not signed with a current key of this cluster")
 	}
 	if v.cachedCount.Add(1) > maxCachedTokens {
 		v.cache.Clear()

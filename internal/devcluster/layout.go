@@ -12,6 +12,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/provision"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -97,7 +98,7 @@ func (c *Cluster) openLayout(directory string, shape Shape) (*layout, error) {
 		return nil, err
 	}
 	for _, name := range []string{credentialsDirectoryName, dataDirectoryName, socketDirectoryName} {
-		prepare := provision.RequireEmpty
+		prepare := durable.RequireEmpty
 		if stored != nil {
 			prepare = os.RemoveAll
 		}

@@ -130,14 +130,6 @@ func (d Directory) ListServerAddresses() []string {
 	return addresses
 }
 
-// DeriveTokenKey returns the key that signs tokens.
-func (d Directory) DeriveTokenKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(d.TokenKeySeed) }
-
-// DeriveTokenPublicKey returns the key that verifies tokens.
-func (d Directory) DeriveTokenPublicKey() ed25519.PublicKey {
-	return d.DeriveTokenKey().Public().(ed25519.PublicKey)
-}
-
 // JoinAuthoritiesPEM returns the certificates of the trusted authorities.
 func (d Directory) JoinAuthoritiesPEM() string {
 	var joined strings.Builder

@@ -2,6 +2,7 @@
 package enroll
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
 const (
@@ -40,7 +40,7 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 		return nil, errors.New("the token is not a join token; `umbra cluster join-token` creates one")
 	}
 	// A token works once, so the directory is checked before the token is spent.
-	if err := errors.Join(provision.RequireEmpty(credentialsDirectory), durable.CreateDirectory(credentialsDirectory)); err != nil {
+	if err := errors.Join(durable.RequireEmpty(credentialsDirectory), durable.CreateDirectory(credentialsDirectory)); err != nil {
 		return nil, err
 	}
 	key, err := pki.GenerateKey()
@@ -119,7 +119,7 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 	if err != nil {
 		return false, err
 	}
-	if grant.CertificatePem == "" && grant.AuthoritiesPem == bundle.AuthoritiesPEM &&
+	if grant.CertificatePem == "" && grant.AuthoritiesPem == bundle.AuthoritiesPEM && bytes.Equal(grant.TokenPublicKey, bundle.TokenPublicKey) &&
 		slices.Equal(grant.ServerAddresses, bundle.ServerAddresses) && maps.Equal(grant.RevokedNodes, bundle.RevokedNodes) {
 		return false, nil
 	}

@@ -20,7 +20,7 @@ const (
 // NAME/credentials and NAME/data in outputDirectory. It also writes an
 // operator's client configuration there, and returns that file's path.
 func InitializeInDirectory(outputDirectory string, options Options) (configPath string, err error) {
-	if err := RequireEmpty(outputDirectory); err != nil {
+	if err := durable.RequireEmpty(outputDirectory); err != nil {
 		return "", err
 	}
 	config := client.Config{CAFile: authoritiesName}

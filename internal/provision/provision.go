@@ -7,9 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
-	"os"
 	"slices"
 	"time"
 
@@ -65,7 +63,7 @@ func InitializeCluster(options Options) (*Cluster, error) {
 		return nil, err
 	}
 	for _, server := range options.Servers {
-		if err := errors.Join(RequireEmpty(server.CredentialsDirectory), RequireEmpty(server.DataDirectory)); err != nil {
+		if err := errors.Join(durable.RequireEmpty(server.CredentialsDirectory), durable.RequireEmpty(server.DataDirectory)); err != nil {
 			return nil, err
 		}
 	}
@@ -107,19 +105,7 @@ func (c *Cluster) IssueToken(role auth.Role, name string) (string, error) {
 	if role == auth.RoleTenant {
 		tenant = name
 	}
-	return auth.SignToken(c.directory.DeriveTokenKey(), auth.NewClaims(role, name, tenant, time.Now(), 0))
-}
-
-// RequireEmpty returns an error if path is a directory with entries.
-func RequireEmpty(path string) error {
-	entries, err := os.ReadDir(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if len(entries) > 0 {
-		return fmt.Errorf("directory %s is not empty", path)
-	}
-	return nil
+	return c.directory.SignToken(auth.NewClaims(role, name, tenant, time.Now(), 0))
 }
 
 func (c *Cluster) initializeServer(server Server) error {

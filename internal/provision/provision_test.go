@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 func TestInvalidOptionsWriteNothing(t *testing.T) {
@@ -22,7 +24,7 @@ func TestInvalidOptionsWriteNothing(t *testing.T) {
 		if _, err := InitializeInDirectory(outputDirectory, options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected one with %q", err, expected)
 		}
-		if err := RequireEmpty(outputDirectory); err != nil {
+		if err := durable.RequireEmpty(outputDirectory); err != nil {
 			t.Errorf("%s: %v", expected, err)
 		}
 	}

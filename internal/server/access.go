@@ -148,7 +148,7 @@ func (s *Server) checkValidity(origin *caller) error {
 		return status.Errorf(codes.Unauthenticated, "the certificate of %s is revoked", origin.node)
 	}
 	if claims := origin.claims; claims != nil {
-		if _, isRevoked := s.loadView().RevokedTokens[claims.ID]; isRevoked {
+		if s.loadView().isTokenRevoked(claims.ID, claims.KeyGeneration) {
 			return status.Errorf(codes.Unauthenticated, "token %s is revoked", claims.ID)
 		}
 		if claims.ExpiresAt != nil && !s.readLedgerTime().Before(claims.ExpiresAt.Time) {
@@ -156,6 +156,11 @@ func (s *Server) checkValidity(origin *caller) error {
 		}
 	}
 	return nil
+}
+
+func (v *view) isTokenRevoked(id string, keyGeneration uint32) bool {
+	_, isListed := v.RevokedTokens[id]
+	return isListed || !v.AcceptsTokenKey(keyGeneration)
 }
 
 func (c *caller) describeRole() string {
@@ -212,6 +217,7 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string) (uin
 	if node := getCaller(ctx).node; cell != "" && !node.HasCell(cell) {
 		return 0, status.Errorf(codes.PermissionDenied, "the certificate of %s does not name the cell %.70q", node, cell)
 	}
+	s.renewals.recordContact(*getCaller(ctx).node)
 	var checker convert.Checker
 	if checker.CheckName("platform", platform); checker.Err() != nil {
 		return 0, checker.Err()

@@ -135,7 +135,7 @@ func (s *Server) updateShardSetting(ctx context.Context, shard uint32, audit *le
 // the revision of the settings that hold it.
 func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err error) {
 	marker, err := s.readSetting(ctx, directoryRevisionKey)
-	if revision, _ := strconv.ParseUint(string(marker.Value), 10, 64); err != nil || revision <= s.loadView().Revision {
+	if err != nil || parseRevisionMarker(marker) <= s.loadView().Revision {
 		return marker.Revision, err
 	}
 	setting, err := s.readSetting(ctx, directoryKey)
@@ -187,26 +187,51 @@ func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 		if err := edited.Validate(); err != nil {
 			return status.Error(codes.InvalidArgument, err.Error())
 		}
-		content, err := proto.Marshal(edited.Directory)
-		if err != nil {
-			return err
-		}
-		err = s.putSettings(ctx, 0, audit,
-			&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
-			&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, edited.Revision, 10), Revision: settingRevision})
-		if err == nil {
-			s.adoptDirectory(edited.Directory)
-		}
-		if status.Code(err) != codes.Aborted {
+		if err := s.storeDirectory(ctx, audit, edited, settingRevision); status.Code(err) != codes.Aborted {
 			return err
 		}
 	}
 }
 
+// storeDirectory writes source to shard 0, if the settings that hold the directory are still at settingRevision.
+func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, source directory.Directory, settingRevision uint64) error {
+	content, err := proto.Marshal(source.Directory)
+	if err != nil {
+		return err
+	}
+	err = s.putSettings(ctx, 0, audit,
+		&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
+		&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, source.Revision, 10), Revision: settingRevision})
+	if err == nil {
+		s.adoptDirectory(source.Directory)
+	}
+	return err
+}
+
+// reconcileDirectory leaves this server and shard 0 with the newer of their
+// copies. Only a restore or a forced recovery makes that of shard 0 the older.
+func (s *Server) reconcileDirectory(ctx context.Context) error {
+	own := s.loadView().Directory
+	marker, err := s.readSetting(ctx, directoryRevisionKey)
+	switch storedRevision := parseRevisionMarker(marker); {
+	case err == nil && storedRevision < own.Revision:
+		err = s.storeDirectory(ctx, nil, own, marker.Revision)
+	case err == nil && storedRevision > own.Revision:
+		_, err = s.readDirectory(ctx)
+	}
+	return err
+}
+
+// parseRevisionMarker returns 1 for a missing marker, because the initial directory is not stored.
+func parseRevisionMarker(marker *ledgerpb.Setting) uint64 {
+	revision, _ := strconv.ParseUint(string(marker.Value), 10, 64)
+	return max(1, revision)
+}
+
 func (s *Server) refreshDirectory(ctx context.Context) {
 	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if _, err := s.readDirectory(readCtx); err == nil {
+	if s.reconcileDirectory(readCtx) == nil {
 		return
 	}
 	exchangeCtx, cancel := context.WithTimeout(ctx, peerTimeout)

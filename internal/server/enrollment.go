@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"net"
 	"regexp"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 
 const (
@@ -40,6 +42,9 @@ var (
 )
 
 func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.CreateJoinTokenRequest) (*umbrav1.CreateJoinTokenResponse, error) {
+	if _, err := s.readDirectory(ctx); err != nil {
+		return nil, err
+	}
 	current := s.loadView()
 	var checker convert.Checker
 	lifetime := time.Duration(checker.ConvertDuration("lifetime", request.Lifetime, maxJoinLifetime)) * time.Millisecond
@@ -49,7 +54,7 @@ func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.C
 	}
 	claims := auth.NewClaims(auth.RoleJoin, join.Identity.String(), "", s.readLedgerTime(), cmp.Or(lifetime, defaultJoinLifetime))
 	claims.Join = join
-	token, err := auth.SignToken(current.DeriveTokenKey(), claims)
+	token, err := current.SignToken(claims)
 	if err != nil {
 		return nil, err
 	}
@@ -106,6 +111,10 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 	if checker.CheckName("name", request.Name); checker.Err() != nil {
 		return nil, checker.Err()
 	}
+	// A mistyped name, or that of a cell whose agent has another, would leave the node valid.
+	if !request.Force && !slices.ContainsFunc(s.collectRenewals(ctx), func(renewal *serverpb.Renewal) bool { return renewal.Node == identity.String() }) {
+		return nil, status.Errorf(codes.NotFound, "no running server has heard from %s; force the revocation if the name is right", identity)
+	}
 	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(identity.String()), func(edited directory.Directory) error {
 		edited.RevokedNodes[identity.String()] = edited.Revision
 		return nil
@@ -151,6 +160,8 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if join.Identity.Role == pki.RoleServer {
 		grant.Directory = current.Directory.Directory
 		s.pushDirectory(ctx)
+	} else {
+		s.renewals.recordContact(join.Identity)
 	}
 	grant.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
 	return grant, err

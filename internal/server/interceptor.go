@@ -22,6 +22,12 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
+	if origin.role == roleTenant {
+		if err := s.tenantLimiter.beginCall(origin.claims.Tenant); err != nil {
+			return nil, err
+		}
+		defer s.tenantLimiter.endCall(origin.claims.Tenant)
+	}
 	// A shutdown does not wait for nodes' calls, some of which are long polls.
 	if origin.node == nil {
 		callCount := s.callsInFlight.Add(1)
@@ -43,6 +49,12 @@ func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, i
 	origin, err := s.authorizeCall(stream.Context(), info.FullMethod)
 	if err != nil {
 		return err
+	}
+	if origin.role == roleTenant {
+		if err := s.tenantLimiter.beginCall(origin.claims.Tenant); err != nil {
+			return err
+		}
+		defer s.tenantLimiter.endCall(origin.claims.Tenant)
 	}
 	return handler(implementation, &authorizedStream{stream, context.WithValue(stream.Context(), callerKey{}, origin), s, origin})
 }

@@ -12,54 +12,96 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/backup"
 	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 
+// RestoreOptions describes what a restore changes besides the ledger.
+type RestoreOptions struct {
+	// Name, if set, is the server whose lost credentials are issued again from the backup's secrets.
+	Name string
+	// Servers, if set, replaces the cluster's servers. Every server must be restored with the same list.
+	Servers []*directorypb.Server
+}
+
 // RestoreBackup fills the empty data directory of a stopped server with the
-// shards of which it is the first replica. It is the only voter of each until the
+// shards of which it is the founder. It is the only voter of each until the
 // other replicas, which start empty, have caught up. It returns the restored shards,
-// and the first replicas of the others, which have no leader until those are restored too.
-//
-// If name is set, the server also gets new credentials from the backup's secrets.
-func RestoreBackup(ctx context.Context, config Config, file *backup.File, name string) (restoredShards []uint32, otherServers []string, err error) {
-	if err := provision.RequireEmpty(config.DataDirectory); err != nil {
+// and the founders of the others, which have no leader until those are restored too.
+func RestoreBackup(ctx context.Context, config Config, file *backup.File, options RestoreOptions) (restoredShards []uint32, otherServers []string, err error) {
+	if err := durable.RequireEmpty(config.DataDirectory); err != nil {
 		return nil, nil, err
 	}
-	if name != "" {
-		if err := restoreCredentials(config.CredentialsDirectory, file.Directory(), name); err != nil {
-			return nil, nil, err
-		}
-	}
-	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
+	known, name, hosts, err := readSurvivingCredentials(config.CredentialsDirectory, file, options.Name)
 	if err != nil {
 		return nil, nil, err
 	}
-	current, err := directory.Load(config.CredentialsDirectory)
+	restored, err := known.EditForRestore(options.Servers)
 	if err != nil {
 		return nil, nil, err
-	}
-	if !current.DeriveTokenPublicKey().Equal(file.Directory().DeriveTokenPublicKey()) {
-		return nil, nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", config.CredentialsDirectory)
 	}
 	// Each request ID is on the shard that was its home at the time of the backup.
-	if restored := current.Edit(); restored.RestoreSlots(file.Directory()) {
-		if err := restored.Save(config.CredentialsDirectory); err != nil {
-			return nil, nil, err
-		}
+	restored.RestoreSlots(file.Directory())
+	founders, err := selectFounders(file.Directory(), restored, options.Servers)
+	if err != nil {
+		return nil, nil, err
 	}
-	for index, layout := range current.Shards {
-		if shardID := uint32(index); layout.Replicas[0] == credentials.Identity().Name {
-			if err := restoreShard(ctx, config, file, shardID, layout.Replicas[0]); err != nil {
+	if err := writeServerCredentials(config.CredentialsDirectory, restored, name, hosts); err != nil {
+		return nil, nil, err
+	}
+	for index, founder := range founders {
+		if shardID := uint32(index); founder == name {
+			if err := restoreShard(ctx, config, file, shardID, name); err != nil {
 				return nil, nil, fmt.Errorf("shard %d: %w; empty %s before the next attempt", shardID, err, config.DataDirectory)
 			}
 			restoredShards = append(restoredShards, shardID)
-		} else if !slices.Contains(otherServers, layout.Replicas[0]) {
-			otherServers = append(otherServers, layout.Replicas[0])
+		} else if !slices.Contains(otherServers, founder) {
+			otherServers = append(otherServers, founder)
 		}
 	}
 	return restoredShards, otherServers, nil
+}
+
+// readSurvivingCredentials returns the newest directory at hand, and the name and hosts of the server that is restored.
+func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lostName string) (known directory.Directory, name string, hosts []string, err error) {
+	if known = file.Directory(); lostName != "" {
+		return known, lostName, nil, durable.RequireEmpty(credentialsDirectory)
+	}
+	credentials, err := pki.LoadCredentials(credentialsDirectory)
+	if err != nil {
+		return known, "", nil, err
+	}
+	surviving, err := directory.Load(credentialsDirectory)
+	if err != nil {
+		return known, "", nil, err
+	}
+	if !surviving.IsSameCluster(known) {
+		return known, "", nil, fmt.Errorf("the backup is of another cluster than the credentials in %s", credentialsDirectory)
+	}
+	if surviving.Revision > known.Revision {
+		known = surviving
+	}
+	return known, credentials.Identity().Name, pki.ListHosts(credentials.Certificate()), nil
+}
+
+// selectFounders returns the server that installs each shard of restored. Two
+// founders would start two histories, and the surviving copies of the directory
+// may differ. So the choice depends only on the backup and on servers.
+func selectFounders(backedUp, restored directory.Directory, servers []*directorypb.Server) ([]string, error) {
+	agreed, err := backedUp.EditForRestore(servers)
+	if err != nil {
+		return nil, err
+	}
+	founders := make([]string, len(restored.Shards))
+	for index := range founders {
+		founders[index] = agreed.Shards[index%len(agreed.Shards)].Replicas[0]
+		if restored.FindServer(founders[index]) == nil {
+			return nil, fmt.Errorf("server %s has been removed since the backup; name the cluster's servers, the same on each", founders[index])
+		}
+	}
+	return founders, nil
 }
 
 func restoreShard(ctx context.Context, config Config, file *backup.File, shardID uint32, serverName string) error {
@@ -88,16 +130,15 @@ func beginNewHistory(ctx context.Context, config Config, shardID uint32) error {
 	return forceSoleVoter(ctx, config, shardID)
 }
 
-func restoreCredentials(credentialsDirectory string, source directory.Directory, name string) error {
+func writeServerCredentials(credentialsDirectory string, source directory.Directory, name string, hosts []string) error {
 	server := source.FindServer(name)
 	if server == nil {
-		return fmt.Errorf("the backup has no server %q", name)
+		return fmt.Errorf("the restored cluster has no server %q", name)
 	}
-	if err := provision.RequireEmpty(credentialsDirectory); err != nil {
-		return err
+	if host, _, _ := net.SplitHostPort(server.Address); !slices.Contains(hosts, host) {
+		hosts = append(hosts, host)
 	}
-	host, _, _ := net.SplitHostPort(server.Address)
-	bundle, err := source.IssueBundle(pki.Identity{Role: pki.RoleServer, Name: name}, []string{host})
+	bundle, err := source.IssueBundle(pki.Identity{Role: pki.RoleServer, Name: name}, hosts)
 	if err != nil {
 		return err
 	}

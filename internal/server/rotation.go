@@ -32,6 +32,20 @@ func (l *renewalLog) record(node pki.Identity, current *view, isCurrent bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.storeRenewal(renewal)
+}
+
+// recordContact notes that node exists, unless it has already made a check.
+func (l *renewalLog) recordContact(node pki.Identity) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if name := node.String(); l.byNode[name] == nil {
+		l.storeRenewal(&serverpb.Renewal{Node: name, Cells: node.Cells})
+	}
+}
+
+// storeRenewal requires the mutex.
+func (l *renewalLog) storeRenewal(renewal *serverpb.Renewal) {
 	if l.byNode == nil {
 		l.byNode = map[string]*serverpb.Renewal{}
 	}
@@ -42,6 +56,16 @@ func (l *renewalLog) list() []*serverpb.Renewal {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return slices.Collect(maps.Values(l.byNode))
+}
+
+// collectRenewals joins the logs of the servers that answer.
+func (s *Server) collectRenewals(ctx context.Context) (renewals []*serverpb.Renewal) {
+	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+		return control.GetStatus(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true})
+	}) {
+		renewals = append(renewals, answer.response.GetRenewals()...)
+	}
+	return renewals
 }
 
 // findRotationStep returns the last completed step of a rotation in progress.
@@ -116,18 +140,14 @@ func (s *Server) checkNodesAreCurrent(ctx context.Context, current directory.Dir
 			return err
 		}
 	}
-	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
-		return control.GetStatus(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true})
-	}) {
-		for _, renewal := range answer.response.GetRenewals() {
-			hasFollowed := renewal.CurrentAtRevision >= current.AuthorityRevision
-			if _, isRevoked := current.RevokedNodes[renewal.Node]; len(renewal.Cells) == 0 && (hasFollowed || !isRevoked) {
-				isCurrent[renewal.Node] = isCurrent[renewal.Node] || hasFollowed
-			}
-			for _, cell := range renewal.Cells {
-				if hasFollowed {
-					isCurrent["cell/"+cell] = true
-				}
+	for _, renewal := range s.collectRenewals(ctx) {
+		hasFollowed := renewal.CurrentAtRevision >= current.AuthorityRevision
+		if _, isRevoked := current.RevokedNodes[renewal.Node]; len(renewal.Cells) == 0 && (hasFollowed || !isRevoked) {
+			isCurrent[renewal.Node] = isCurrent[renewal.Node] || hasFollowed
+		}
+		for _, cell := range renewal.Cells {
+			if hasFollowed {
+				isCurrent["cell/"+cell] = true
 			}
 		}
 	}

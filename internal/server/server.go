@@ -9,6 +9,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -97,6 +98,7 @@ type Server struct {
 	platformRequests chan platformRequest
 
 	callsInFlight atomic.Int64
+	tenantLimiter tenantLimiter
 	isDraining    atomic.Bool
 	// lifetime ends the background loops, for which Close waits.
 	lifetime    context.Context
@@ -163,12 +165,12 @@ func open(config Config) (*Server, error) {
 		logger:           cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
 		startedAt:        time.Now(),
 		fs:               config.Injector.WrapFS(vfs.Default),
-		verifier:         auth.NewVerifier(stored.DeriveTokenPublicKey()),
 		platformRequests: make(chan platformRequest),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.ledgerClockOffset.Store(config.Injector.Now().UnixMilli())
 	s.currentView.Store(newView(stored))
+	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
 	s.metrics = newMetrics(s)
 	s.host = consensus.NewHost(consensus.HostConfig{
 		Name: s.name, Dial: s.dialRaftConnection, FS: s.fs, WallClock: config.Injector.Now, Logger: s.logger,

@@ -42,15 +42,24 @@ type tokenService struct {
 }
 
 func describeToken(claims *auth.Claims) *umbrav1.TokenInfo {
-	info := &umbrav1.TokenInfo{Id: claims.ID, Role: apiRoles[claims.Role], Name: claims.Subject, Tenant: claims.Tenant, CreatedAt: timestamppb.New(claims.IssuedAt.Time)}
+	info := &umbrav1.TokenInfo{Id: claims.ID, Role: apiRoles[claims.Role], Name: claims.Subject, Tenant: claims.Tenant, CreatedAt: timestamppb.New(claims.IssuedAt.Time), KeyGeneration: claims.KeyGeneration}
 	if claims.ExpiresAt != nil {
 		info.ExpiresAt = timestamppb.New(claims.ExpiresAt.Time)
 	}
 	return info
 }
 
+// addStatus sets the fields of info that change after the token is signed.
+func (s *tokenService) addStatus(info *umbrav1.TokenInfo) *umbrav1.TokenInfo {
+	current := s.loadView()
+	isExpired := info.ExpiresAt != nil && !s.readLedgerTime().Before(info.ExpiresAt.AsTime())
+	info.Revoked = current.isTokenRevoked(info.Id, info.KeyGeneration)
+	info.Retiring = !info.Revoked && !isExpired && info.KeyGeneration < current.TokenKeyGeneration
+	return info
+}
+
 func (s *tokenService) GetIdentity(ctx context.Context, _ *umbrav1.GetIdentityRequest) (*umbrav1.GetIdentityResponse, error) {
-	return &umbrav1.GetIdentityResponse{Info: describeToken(getCaller(ctx).claims)}, nil
+	return &umbrav1.GetIdentityResponse{Info: s.addStatus(describeToken(getCaller(ctx).claims))}, nil
 }
 
 func (s *tokenService) CreateToken(ctx context.Context, request *umbrav1.CreateTokenRequest) (*umbrav1.CreateTokenResponse, error) {
@@ -74,8 +83,12 @@ func (s *tokenService) CreateToken(ctx context.Context, request *umbrav1.CreateT
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
+	// A stale copy of the directory could sign with a retired key.
+	if _, err := s.readDirectory(ctx); err != nil {
+		return nil, err
+	}
 	claims := auth.NewClaims(role, cmp.Or(request.Name, request.Tenant, string(role)), request.Tenant, s.readLedgerTime(), lifetime)
-	token, err := auth.SignToken(s.loadView().DeriveTokenKey(), claims)
+	token, err := s.loadView().SignToken(claims)
 	if err != nil {
 		return nil, err
 	}
@@ -105,15 +118,15 @@ func (s *tokenService) ListTokens(ctx context.Context, request *umbrav1.ListToke
 			if err := proto.Unmarshal(setting.Value, info); err != nil {
 				return nil, err
 			}
-			if _, info.Revoked = s.loadView().RevokedTokens[info.Id]; request.Tenant == "" || request.Tenant == info.Tenant {
-				response.Tokens = append(response.Tokens, info)
+			if request.Tenant == "" || request.Tenant == info.Tenant {
+				response.Tokens = append(response.Tokens, s.addStatus(info))
 			}
 		}
 	}
 	return response, nil
 }
 
-// RevokeToken also accepts an ID that CreateToken did not issue, such as that of the first operator token.
+// RevokeToken refuses an ID that it does not know, because a mistyped one would leave the token valid.
 func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeTokenRequest) (*umbrav1.RevokeTokenResponse, error) {
 	if !tokenIDPattern.MatchString(request.Id) {
 		return nil, status.Error(codes.InvalidArgument, "id must be the 16 characters of a token's ID")
@@ -122,6 +135,11 @@ func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeT
 	info := &umbrav1.TokenInfo{}
 	if err := cmp.Or(err, proto.Unmarshal(setting.Value, info)); err != nil {
 		return nil, err
+	}
+	if setting.Revision == 0 && !request.Force && request.Id != getCaller(ctx).claims.ID {
+		if join, err := s.readSetting(ctx, joinKeyPrefix+request.Id); join.Revision == 0 {
+			return nil, cmp.Or(err, status.Errorf(codes.NotFound, "the cluster has not recorded a token %s; force the revocation if it was issued offline", request.Id))
+		}
 	}
 	_, err = s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Id), func(edited directory.Directory) error {
 		// A revocation outlasts its token's expiry by a day, for a server whose clock is behind.

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"net"
 	"time"
@@ -22,10 +23,10 @@ import (
 // Serve runs a simulator until ctx ends. On apiListener it serves agents, which
 // present their certificates, and operators, who present their tokens. It sets
 // config.AuthorizeCell, config.AuthorizeOperator and config.Telemetry.
-func Serve(ctx context.Context, config Config, node *pki.Credentials, cluster *client.Client, apiListener, backplaneListener net.Listener) error {
+func Serve(ctx context.Context, config Config, node *pki.Credentials, cluster grpc.ClientConnInterface, apiListener, backplaneListener net.Listener) error {
 	config.AuthorizeCell = authorizeAgent
-	config.AuthorizeOperator = newOperatorCheck(auth.NewVerifier(node.Bundle().TokenPublicKey), cluster)
-	config.Telemetry = cluster.Telemetry
+	config.AuthorizeOperator = newOperatorCheck(node, umbrav1.NewTokenServiceClient(cluster))
+	config.Telemetry = umbrav1.NewTelemetryServiceClient(cluster)
 	simulator, err := New(config)
 	if err != nil {
 		return err
@@ -62,27 +63,31 @@ func authorizeAgent(ctx context.Context, cell string) error {
 	return nil
 }
 
-const revocationCheckTimeout = 250 * time.Millisecond
+const tokenCheckTimeout = 250 * time.Millisecond
 
-// newOperatorCheck verifies a token itself, because faults are injected and
-// observed while the servers are down. It asks them only whether it is revoked.
-func newOperatorCheck(verifier *auth.Verifier, cluster *client.Client) func(context.Context) error {
+// newOperatorCheck asks the servers about a token. Faults are also injected and
+// observed while those are down, and then it verifies the signature itself.
+func newOperatorCheck(node *pki.Credentials, tokens umbrav1.TokenServiceClient) func(context.Context) error {
 	return func(ctx context.Context) error {
 		var token string
 		if headers := metadata.ValueFromIncomingContext(ctx, "authorization"); len(headers) == 1 {
 			token, _ = auth.ExtractBearerToken(headers[0])
 		}
-		claims, err := verifier.VerifyToken(token, time.Now())
+		claims, err := auth.ReadUnverifiedClaims(token)
 		if err != nil {
 			return status.Error(codes.Unauthenticated, err.Error())
 		}
 		if claims.Role != auth.RoleOperator {
 			return status.Errorf(codes.PermissionDenied, "the token's role is %s, expected %s", claims.Role, auth.RoleOperator)
 		}
-		ctx, cancel := context.WithTimeout(ctx, revocationCheckTimeout)
+		ctx, cancel := context.WithTimeout(ctx, tokenCheckTimeout)
 		defer cancel()
-		if _, err := cluster.WithToken(token).Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{}); status.Code(err) == codes.Unauthenticated {
+		if _, err := tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{}, client.NewTokenOption(token)); err == nil || status.Code(err) == codes.Unauthenticated {
 			return err
+		}
+		verifier := auth.NewVerifier(func(uint32) ed25519.PublicKey { return node.Bundle().TokenPublicKey })
+		if _, err := verifier.VerifyToken(token, time.Now()); err != nil {
+			return status.Error(codes.Unauthenticated, err.Error())
 		}
 		return nil
 	}

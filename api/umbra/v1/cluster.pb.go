@@ -1598,9 +1598,11 @@ func (x *RotateAuthorityResponse) GetAuthoritiesPem() string {
 }
 
 type RevokeNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          NodeRole               `protobuf:"varint,1,opt,name=role,proto3,enum=umbra.v1.NodeRole" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Role  NodeRole               `protobuf:"varint,1,opt,name=role,proto3,enum=umbra.v1.NodeRole" json:"role,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Accept a name that has contacted no server since that server's start.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1647,6 +1649,13 @@ func (x *RevokeNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RevokeNodeRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type RevokeNodeResponse struct {
@@ -1780,10 +1789,11 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\x0e2\x16.umbra.v1.RotationStepR\x04step\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"B\n" +
 	"\x17RotateAuthorityResponse\x12'\n" +
-	"\x0fauthorities_pem\x18\x01 \x01(\tR\x0eauthoritiesPem\"O\n" +
+	"\x0fauthorities_pem\x18\x01 \x01(\tR\x0eauthoritiesPem\"e\n" +
 	"\x11RevokeNodeRequest\x12&\n" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.umbra.v1.NodeRoleR\x04role\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x14\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x14\n" +
 	"\x12RevokeNodeResponse*h\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +

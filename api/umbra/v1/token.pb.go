@@ -87,17 +87,73 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_umbra_v1_token_proto_rawDescGZIP(), []int{0}
 }
 
+type KeyRotationStep int32
+
+const (
+	KeyRotationStep_KEY_ROTATION_STEP_UNSPECIFIED KeyRotationStep = 0
+	// A new key signs from now on. Earlier tokens stay valid.
+	KeyRotationStep_KEY_ROTATION_STEP_BEGIN KeyRotationStep = 1
+	// Every token from before the first step becomes invalid.
+	KeyRotationStep_KEY_ROTATION_STEP_FINISH KeyRotationStep = 2
+)
+
+// Enum value maps for KeyRotationStep.
+var (
+	KeyRotationStep_name = map[int32]string{
+		0: "KEY_ROTATION_STEP_UNSPECIFIED",
+		1: "KEY_ROTATION_STEP_BEGIN",
+		2: "KEY_ROTATION_STEP_FINISH",
+	}
+	KeyRotationStep_value = map[string]int32{
+		"KEY_ROTATION_STEP_UNSPECIFIED": 0,
+		"KEY_ROTATION_STEP_BEGIN":       1,
+		"KEY_ROTATION_STEP_FINISH":      2,
+	}
+)
+
+func (x KeyRotationStep) Enum() *KeyRotationStep {
+	p := new(KeyRotationStep)
+	*p = x
+	return p
+}
+
+func (x KeyRotationStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (KeyRotationStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_umbra_v1_token_proto_enumTypes[1].Descriptor()
+}
+
+func (KeyRotationStep) Type() protoreflect.EnumType {
+	return &file_umbra_v1_token_proto_enumTypes[1]
+}
+
+func (x KeyRotationStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use KeyRotationStep.Descriptor instead.
+func (KeyRotationStep) EnumDescriptor() ([]byte, []int) {
+	return file_umbra_v1_token_proto_rawDescGZIP(), []int{1}
+}
+
 // TokenInfo describes a token without its secret.
 type TokenInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Role  Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=umbra.v1.Role" json:"role,omitempty"`
 	// The holder's name in the audit log.
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Tenant        string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	CreatedAt     *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
-	ExpiresAt     *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	Revoked       bool                   `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant    string                 `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
+	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The token was revoked, or a finished rotation has replaced its key.
+	Revoked bool `protobuf:"varint,7,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// The number of rotations that had begun when the token was signed.
+	KeyGeneration uint32 `protobuf:"varint,8,opt,name=key_generation,json=keyGeneration,proto3" json:"key_generation,omitempty"`
+	// The token is valid only until the rotation in progress finishes.
+	Retiring      bool `protobuf:"varint,9,opt,name=retiring,proto3" json:"retiring,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +233,20 @@ func (x *TokenInfo) GetExpiresAt() *timestamppb.Timestamp {
 func (x *TokenInfo) GetRevoked() bool {
 	if x != nil {
 		return x.Revoked
+	}
+	return false
+}
+
+func (x *TokenInfo) GetKeyGeneration() uint32 {
+	if x != nil {
+		return x.KeyGeneration
+	}
+	return 0
+}
+
+func (x *TokenInfo) GetRetiring() bool {
+	if x != nil {
+		return x.Retiring
 	}
 	return false
 }
@@ -491,8 +561,11 @@ func (x *ListTokensResponse) GetNextPageToken() string {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Accept an ID that the cluster has not recorded: that of a token from
+	// `umbra cluster init` or `rescue-token`, or of one that a restore has lost.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +607,13 @@ func (x *RevokeTokenRequest) GetId() string {
 	return ""
 }
 
+func (x *RevokeTokenRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type RevokeTokenResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -570,11 +650,100 @@ func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_token_proto_rawDescGZIP(), []int{8}
 }
 
+type RotateTokenKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Step  KeyRotationStep        `protobuf:"varint,1,opt,name=step,proto3,enum=umbra.v1.KeyRotationStep" json:"step,omitempty"`
+	// Finish although ListTokens shows retiring tokens.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateTokenKeyRequest) Reset() {
+	*x = RotateTokenKeyRequest{}
+	mi := &file_umbra_v1_token_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateTokenKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateTokenKeyRequest) ProtoMessage() {}
+
+func (x *RotateTokenKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_token_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateTokenKeyRequest.ProtoReflect.Descriptor instead.
+func (*RotateTokenKeyRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_token_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RotateTokenKeyRequest) GetStep() KeyRotationStep {
+	if x != nil {
+		return x.Step
+	}
+	return KeyRotationStep_KEY_ROTATION_STEP_UNSPECIFIED
+}
+
+func (x *RotateTokenKeyRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RotateTokenKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RotateTokenKeyResponse) Reset() {
+	*x = RotateTokenKeyResponse{}
+	mi := &file_umbra_v1_token_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RotateTokenKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RotateTokenKeyResponse) ProtoMessage() {}
+
+func (x *RotateTokenKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_token_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RotateTokenKeyResponse.ProtoReflect.Descriptor instead.
+func (*RotateTokenKeyResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_token_proto_rawDescGZIP(), []int{10}
+}
+
 var File_umbra_v1_token_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_token_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/token.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfb\x01\n" +
+	"\x14umbra/v1/token.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\x02\n" +
 	"\tTokenInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x0e.umbra.v1.RoleR\x04role\x12\x12\n" +
@@ -584,7 +753,9 @@ const file_umbra_v1_token_proto_rawDesc = "" +
 	"created_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tcreatedAt\x129\n" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12\x18\n" +
-	"\arevoked\x18\a \x01(\bR\arevoked\"\x14\n" +
+	"\arevoked\x18\a \x01(\bR\arevoked\x12%\n" +
+	"\x0ekey_generation\x18\b \x01(\rR\rkeyGeneration\x12\x1a\n" +
+	"\bretiring\x18\t \x01(\bR\bretiring\"\x14\n" +
 	"\x12GetIdentityRequest\">\n" +
 	"\x13GetIdentityResponse\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.umbra.v1.TokenInfoR\x04info\"\x9b\x01\n" +
@@ -602,23 +773,33 @@ const file_umbra_v1_token_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"i\n" +
 	"\x12ListTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.umbra.v1.TokenInfoR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\":\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse*y\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x15\n" +
+	"\x13RevokeTokenResponse\"\\\n" +
+	"\x15RotateTokenKeyRequest\x12-\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x19.umbra.v1.KeyRotationStepR\x04step\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
+	"\x16RotateTokenKeyResponse*y\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_TENANT\x10\x01\x12\x11\n" +
 	"\rROLE_APPROVER\x10\x02\x12\x12\n" +
 	"\x0eROLE_PUBLISHER\x10\x03\x12\x11\n" +
 	"\rROLE_OPERATOR\x10\x04\x12\x10\n" +
-	"\fROLE_MONITOR\x10\x052\xbb\x02\n" +
+	"\fROLE_MONITOR\x10\x05*o\n" +
+	"\x0fKeyRotationStep\x12!\n" +
+	"\x1dKEY_ROTATION_STEP_UNSPECIFIED\x10\x00\x12\x1b\n" +
+	"\x17KEY_ROTATION_STEP_BEGIN\x10\x01\x12\x1c\n" +
+	"\x18KEY_ROTATION_STEP_FINISH\x10\x022\x90\x03\n" +
 	"\fTokenService\x12J\n" +
 	"\vGetIdentity\x12\x1c.umbra.v1.GetIdentityRequest\x1a\x1d.umbra.v1.GetIdentityResponse\x12J\n" +
 	"\vCreateToken\x12\x1c.umbra.v1.CreateTokenRequest\x1a\x1d.umbra.v1.CreateTokenResponse\x12G\n" +
 	"\n" +
 	"ListTokens\x12\x1b.umbra.v1.ListTokensRequest\x1a\x1c.umbra.v1.ListTokensResponse\x12J\n" +
-	"\vRevokeToken\x12\x1c.umbra.v1.RevokeTokenRequest\x1a\x1d.umbra.v1.RevokeTokenResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\vRevokeToken\x12\x1c.umbra.v1.RevokeTokenRequest\x1a\x1d.umbra.v1.RevokeTokenResponse\x12S\n" +
+	"\x0eRotateTokenKey\x12\x1f.umbra.v1.RotateTokenKeyRequest\x1a .umbra.v1.RotateTokenKeyResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_token_proto_rawDescOnce sync.Once
@@ -632,44 +813,50 @@ func file_umbra_v1_token_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_token_proto_rawDescData
 }
 
-var file_umbra_v1_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_umbra_v1_token_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_umbra_v1_token_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_umbra_v1_token_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_umbra_v1_token_proto_goTypes = []any{
-	(Role)(0),                     // 0: umbra.v1.Role
-	(*TokenInfo)(nil),             // 1: umbra.v1.TokenInfo
-	(*GetIdentityRequest)(nil),    // 2: umbra.v1.GetIdentityRequest
-	(*GetIdentityResponse)(nil),   // 3: umbra.v1.GetIdentityResponse
-	(*CreateTokenRequest)(nil),    // 4: umbra.v1.CreateTokenRequest
-	(*CreateTokenResponse)(nil),   // 5: umbra.v1.CreateTokenResponse
-	(*ListTokensRequest)(nil),     // 6: umbra.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),    // 7: umbra.v1.ListTokensResponse
-	(*RevokeTokenRequest)(nil),    // 8: umbra.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),   // 9: umbra.v1.RevokeTokenResponse
-	(*timestamppb.Timestamp)(nil), // 10: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 11: google.protobuf.Duration
+	(Role)(0),                      // 0: umbra.v1.Role
+	(KeyRotationStep)(0),           // 1: umbra.v1.KeyRotationStep
+	(*TokenInfo)(nil),              // 2: umbra.v1.TokenInfo
+	(*GetIdentityRequest)(nil),     // 3: umbra.v1.GetIdentityRequest
+	(*GetIdentityResponse)(nil),    // 4: umbra.v1.GetIdentityResponse
+	(*CreateTokenRequest)(nil),     // 5: umbra.v1.CreateTokenRequest
+	(*CreateTokenResponse)(nil),    // 6: umbra.v1.CreateTokenResponse
+	(*ListTokensRequest)(nil),      // 7: umbra.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 8: umbra.v1.ListTokensResponse
+	(*RevokeTokenRequest)(nil),     // 9: umbra.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),    // 10: umbra.v1.RevokeTokenResponse
+	(*RotateTokenKeyRequest)(nil),  // 11: umbra.v1.RotateTokenKeyRequest
+	(*RotateTokenKeyResponse)(nil), // 12: umbra.v1.RotateTokenKeyResponse
+	(*timestamppb.Timestamp)(nil),  // 13: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 14: google.protobuf.Duration
 }
 var file_umbra_v1_token_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.TokenInfo.role:type_name -> umbra.v1.Role
-	10, // 1: umbra.v1.TokenInfo.created_at:type_name -> google.protobuf.Timestamp
-	10, // 2: umbra.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
-	1,  // 3: umbra.v1.GetIdentityResponse.info:type_name -> umbra.v1.TokenInfo
+	13, // 1: umbra.v1.TokenInfo.created_at:type_name -> google.protobuf.Timestamp
+	13, // 2: umbra.v1.TokenInfo.expires_at:type_name -> google.protobuf.Timestamp
+	2,  // 3: umbra.v1.GetIdentityResponse.info:type_name -> umbra.v1.TokenInfo
 	0,  // 4: umbra.v1.CreateTokenRequest.role:type_name -> umbra.v1.Role
-	11, // 5: umbra.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	1,  // 6: umbra.v1.CreateTokenResponse.info:type_name -> umbra.v1.TokenInfo
-	1,  // 7: umbra.v1.ListTokensResponse.tokens:type_name -> umbra.v1.TokenInfo
-	2,  // 8: umbra.v1.TokenService.GetIdentity:input_type -> umbra.v1.GetIdentityRequest
-	4,  // 9: umbra.v1.TokenService.CreateToken:input_type -> umbra.v1.CreateTokenRequest
-	6,  // 10: umbra.v1.TokenService.ListTokens:input_type -> umbra.v1.ListTokensRequest
-	8,  // 11: umbra.v1.TokenService.RevokeToken:input_type -> umbra.v1.RevokeTokenRequest
-	3,  // 12: umbra.v1.TokenService.GetIdentity:output_type -> umbra.v1.GetIdentityResponse
-	5,  // 13: umbra.v1.TokenService.CreateToken:output_type -> umbra.v1.CreateTokenResponse
-	7,  // 14: umbra.v1.TokenService.ListTokens:output_type -> umbra.v1.ListTokensResponse
-	9,  // 15: umbra.v1.TokenService.RevokeToken:output_type -> umbra.v1.RevokeTokenResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 5: umbra.v1.CreateTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	2,  // 6: umbra.v1.CreateTokenResponse.info:type_name -> umbra.v1.TokenInfo
+	2,  // 7: umbra.v1.ListTokensResponse.tokens:type_name -> umbra.v1.TokenInfo
+	1,  // 8: umbra.v1.RotateTokenKeyRequest.step:type_name -> umbra.v1.KeyRotationStep
+	3,  // 9: umbra.v1.TokenService.GetIdentity:input_type -> umbra.v1.GetIdentityRequest
+	5,  // 10: umbra.v1.TokenService.CreateToken:input_type -> umbra.v1.CreateTokenRequest
+	7,  // 11: umbra.v1.TokenService.ListTokens:input_type -> umbra.v1.ListTokensRequest
+	9,  // 12: umbra.v1.TokenService.RevokeToken:input_type -> umbra.v1.RevokeTokenRequest
+	11, // 13: umbra.v1.TokenService.RotateTokenKey:input_type -> umbra.v1.RotateTokenKeyRequest
+	4,  // 14: umbra.v1.TokenService.GetIdentity:output_type -> umbra.v1.GetIdentityResponse
+	6,  // 15: umbra.v1.TokenService.CreateToken:output_type -> umbra.v1.CreateTokenResponse
+	8,  // 16: umbra.v1.TokenService.ListTokens:output_type -> umbra.v1.ListTokensResponse
+	10, // 17: umbra.v1.TokenService.RevokeToken:output_type -> umbra.v1.RevokeTokenResponse
+	12, // 18: umbra.v1.TokenService.RotateTokenKey:output_type -> umbra.v1.RotateTokenKeyResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_token_proto_init() }
@@ -682,8 +869,8 @@ func file_umbra_v1_token_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_token_proto_rawDesc), len(file_umbra_v1_token_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   9,
+			NumEnums:      2,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,6 +57,12 @@ type Directory struct {
 	SlotTableVersion uint64 `protobuf:"varint,15,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
 	// The previous version of slots, until the new homes have every request ID of the old ones.
 	PreviousSlots []uint32 `protobuf:"varint,16,rep,packed,name=previous_slots,json=previousSlots,proto3" json:"previous_slots,omitempty"`
+	// The number of times that token_key_seed has been replaced.
+	TokenKeyGeneration uint32 `protobuf:"varint,30,opt,name=token_key_generation,json=tokenKeyGeneration,proto3" json:"token_key_generation,omitempty"`
+	// During a rotation, the public key of the generation before.
+	RetiringTokenKey []byte `protobuf:"bytes,31,opt,name=retiring_token_key,json=retiringTokenKey,proto3" json:"retiring_token_key,omitempty"`
+	// From the first rotation on, the public key of generation 0, which identifies the cluster.
+	FirstTokenKey []byte `protobuf:"bytes,32,opt,name=first_token_key,json=firstTokenKey,proto3" json:"first_token_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +205,27 @@ func (x *Directory) GetSlotTableVersion() uint64 {
 func (x *Directory) GetPreviousSlots() []uint32 {
 	if x != nil {
 		return x.PreviousSlots
+	}
+	return nil
+}
+
+func (x *Directory) GetTokenKeyGeneration() uint32 {
+	if x != nil {
+		return x.TokenKeyGeneration
+	}
+	return 0
+}
+
+func (x *Directory) GetRetiringTokenKey() []byte {
+	if x != nil {
+		return x.RetiringTokenKey
+	}
+	return nil
+}
+
+func (x *Directory) GetFirstTokenKey() []byte {
+	if x != nil {
+		return x.FirstTokenKey
 	}
 	return nil
 }
@@ -368,7 +395,7 @@ var File_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xfa\a\n" +
+	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\x82\t\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -386,7 +413,10 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x12authority_revision\x18\r \x01(\x04R\x11authorityRevision\x12'\n" +
 	"\x0fartifact_shards\x18\x0e \x03(\rR\x0eartifactShards\x12,\n" +
 	"\x12slot_table_version\x18\x0f \x01(\x04R\x10slotTableVersion\x12%\n" +
-	"\x0eprevious_slots\x18\x10 \x03(\rR\rpreviousSlots\x1a<\n" +
+	"\x0eprevious_slots\x18\x10 \x03(\rR\rpreviousSlots\x120\n" +
+	"\x14token_key_generation\x18\x1e \x01(\rR\x12tokenKeyGeneration\x12,\n" +
+	"\x12retiring_token_key\x18\x1f \x01(\fR\x10retiringTokenKey\x12&\n" +
+	"\x0ffirst_token_key\x18  \x01(\fR\rfirstTokenKey\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/taskfile"
+)
+
+// filterFlags selects tasks.
+type filterFlags struct {
+	labels, states, outcomes []string
+	cell                     string
+}
+
+func addFilterFlags(command *cobra.Command) *filterFlags {
+	filter, flags := &filterFlags{}, command.Flags()
+	flags.StringArrayVarP(&filter.labels, "label", "l", nil, "only tasks with this label, as `KEY=VALUE`; repeat it to require several")
+	flags.StringSliceVar(&filter.states, "state", nil, "only tasks in one of these `states`, such as pending,running")
+	flags.StringSliceVar(&filter.outcomes, "outcome", nil, "only tasks with one of these `outcomes`, such as deferred,needs_approval")
+	flags.StringVar(&filter.cell, "cell", "", "only tasks on the cell with this `name`")
+	completeFlag(command, "state", listEnumNames[umbrav1.TaskState]()...)
+	completeFlag(command, "outcome", listEnumNames[umbrav1.Outcome]()...)
+	return filter
+}
+
+func (f *filterFlags) isEmpty() bool {
+	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell == ""
+}
+
+func (f *filterFlags) newFilter(tenant string, requestIDs []string) (filter *umbrav1.TaskFilter, err error) {
+	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, RequestIds: requestIDs}
+	if err := taskfile.MergePairs(&filter.Labels, f.labels); err != nil {
+		return nil, newUsageError("--label: %w", err)
+	}
+	if len(filter.Labels) < len(f.labels) {
+		return nil, newUsageError("--label names a key twice, and a task has one value for each key")
+	}
+	if filter.States, err = parseEnums[umbrav1.TaskState]("--state", f.states); err != nil {
+		return nil, err
+	}
+	filter.Outcomes, err = parseEnums[umbrav1.Outcome]("--outcome", f.outcomes)
+	return filter, err
+}
+
+func collectTasks(ctx context.Context, cluster *connection, filter *umbrav1.TaskFilter) ([]*umbrav1.Task, error) {
+	var tasks []*umbrav1.Task
+	for task, err := range cluster.ListTasks(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		tasks = append(tasks, task)
+	}
+	return tasks, nil
+}
+
+// selectTasks returns the named tasks, with only their keys set, or else those that match the filter.
+func selectTasks(command *cobra.Command, cluster *connection, requestIDs []string, flags *filterFlags) ([]*umbrav1.Task, error) {
+	if (len(requestIDs) == 0) == flags.isEmpty() {
+		return nil, newUsageError("expected either task IDs or a filter such as --label")
+	}
+	var tasks []*umbrav1.Task
+	for _, requestID := range slices.Compact(slices.Sorted(slices.Values(requestIDs))) {
+		tasks = append(tasks, &umbrav1.Task{Tenant: cluster.tenant, RequestId: requestID})
+	}
+	if len(tasks) > 0 {
+		return tasks, nil
+	}
+	filter, err := flags.newFilter(cluster.tenant, nil)
+	if err != nil {
+		return nil, err
+	}
+	if tasks, err = collectTasks(command.Context(), cluster, filter); err == nil && len(tasks) == 0 {
+		err = exitError{errors.New("no task matches the filter"), exitNotFound}
+	}
+	return tasks, err
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/backup"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/durable"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+func (c *testCluster) createBackup() *backup.File {
+	var content []byte
+	stream := requireValue(umbrav1.NewBackupServiceClient(c.operator).CreateBackup(c.t.Context(), &umbrav1.CreateBackupRequest{}))
+	for response, err := stream.Recv(); !errors.Is(err, io.EOF); response, err = stream.Recv() {
+		content = append(content, requireValue(response, err).Data...)
+	}
+	path := filepath.Join(c.t.TempDir(), "ledger.backup")
+	requireCode(c.t, codes.OK, os.WriteFile(path, content, 0o600))
+	file := requireValue(backup.Open(path))
+	c.t.Cleanup(func() { file.Close() })
+	return file
+}
+
+// restoreServers restores and starts the nodes in order, and returns the number of restored shards.
+// A node without credentials gets them from the backup.
+func (c *testCluster) restoreServers(file *backup.File, servers []*directorypb.Server, names ...string) (shardCount int) {
+	for _, name := range names {
+		config, options := c.nodes[name].config, RestoreOptions{Servers: servers}
+		if durable.RequireEmpty(config.CredentialsDirectory) == nil {
+			options.Name = name
+		}
+		config.Listener = nil
+		shards, _, err := RestoreBackup(c.t.Context(), config, file, options)
+		requireCode(c.t, codes.OK, err)
+		shardCount += len(shards)
+		c.startServer(name)
+	}
+	c.waitUntilReady()
+	return shardCount
+}
+
+func (c *testCluster) waitUntilConverged() {
+	c.waitForStatus("every shard has its replicas", func(cluster *umbrav1.GetClusterResponse) bool {
+		return !slices.ContainsFunc(cluster.Shards, func(shard *umbrav1.ShardStatus) bool { return !shard.Converged })
+	})
+}
+
+func TestRestoreOntoOtherServersAndAddresses(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{ShardCount: 2}), t.Context()
+	requireValue(c.tenant.Submit(ctx, "kept", newTestSpec(10)))
+	file := c.createBackup()
+	for name := range c.nodes {
+		c.destroyServer(name)
+	}
+	// s0 and s1 were the first replicas. s0 is gone, s1 has moved, and t0 is new.
+	c.addNode("s1")
+	c.addNode("t0")
+	var servers []*directorypb.Server
+	c.config.Endpoints = nil
+	for _, name := range []string{"s1", "s2", "t0"} {
+		servers = append(servers, &directorypb.Server{Name: name, Address: c.nodes[name].address})
+		c.config.Endpoints = append(c.config.Endpoints, c.nodes[name].address)
+	}
+	if shardCount := c.restoreServers(file, servers, "t0", "s1", "s2"); shardCount != 2 {
+		t.Fatalf("restored shard count = %d, expected 2", shardCount)
+	}
+	c.connect()
+	c.waitUntilConverged()
+	requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "kept"}))
+	if !c.nodes["t0"].server.loadView().IsRevoked(pki.Identity{Role: pki.RoleServer, Name: "s0", Generation: 1}) {
+		t.Error("the certificate of the omitted server is not revoked")
+	}
+}
+
+func TestRestoreReconcilesSurvivingAndBackedUpDirectories(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
+	file := c.createBackup()
+	revoked := requireValue(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR}))
+	requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: revoked.Info.Id}))
+	// The surviving copies now prefer another first replica than the backup.
+	requireValue(c.operator.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Servers: []string{"s1", "s0", "s2"}}))
+	for name := range c.nodes {
+		c.destroyServer(name)
+	}
+	requireCode(t, codes.OK, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
+	if shardCount := c.restoreServers(file, nil, "s0", "s1", "s2"); shardCount != 1 {
+		t.Fatalf("%d servers restored shard 0, expected 1", shardCount)
+	}
+	c.waitUntilConverged()
+	clustertest.WaitUntil(t, "the server with the backup's directory refuses the revoked token", func() bool {
+		return c.nodes["s0"].server.loadView().isTokenRevoked(revoked.Info.Id, 0)
+	})
+}
+
+func TestRevocationAfterARestoreCoversCertificatesThatTheBackupLacks(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	file := c.createBackup()
+	for _, platform := range []string{"p0", "p1", "p2"} {
+		requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform}))
+	}
+	agent := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"}, t.TempDir())
+	c.destroyServer("s0")
+	requireCode(t, codes.OK, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
+	c.restoreServers(file, nil, "s0")
+	requireValue(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
+	if !c.nodes["s0"].server.loadView().IsRevoked(agent.Identity()) {
+		t.Errorf("the certificate of generation %d is still valid", agent.Identity().Generation)
+	}
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/directory"
+)
+
+// RotateTokenKey has two steps, so that holders can exchange their tokens in between.
+func (s *tokenService) RotateTokenKey(ctx context.Context, request *umbrav1.RotateTokenKeyRequest) (*umbrav1.RotateTokenKeyResponse, error) {
+	if request.Step != umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && request.Step != umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH {
+		return nil, status.Error(codes.InvalidArgument, "step must be begin or finish")
+	}
+	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Step.String()), func(edited directory.Directory) error {
+		isRotating := len(edited.RetiringTokenKey) > 0
+		switch {
+		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && !isRotating:
+			edited.ReplaceTokenKey()
+		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH && isRotating:
+			edited.RetiringTokenKey = nil
+			return s.checkTokensAreReplaced(ctx, edited.TokenKeyGeneration, request.Force)
+		}
+		return nil
+	})
+	return &umbrav1.RotateTokenKeyResponse{}, err
+}
+
+// checkTokensAreReplaced fails if the caller's token is of a key before generation or, unless isForced, if any valid, listed token is.
+func (s *tokenService) checkTokensAreReplaced(ctx context.Context, generation uint32, isForced bool) error {
+	if getCaller(ctx).claims.KeyGeneration < generation {
+		return status.Error(codes.FailedPrecondition, "the token of this call is signed with the retiring key; create an operator token, and finish with that")
+	}
+	var retiringIDs []string
+	for request := (&umbrav1.ListTokensRequest{}); !isForced; {
+		page, err := s.ListTokens(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, info := range page.Tokens {
+			if info.Retiring {
+				retiringIDs = append(retiringIDs, info.Id)
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+			break
+		}
+	}
+	if len(retiringIDs) > 0 {
+		return status.Errorf(codes.FailedPrecondition, "%d valid tokens are signed with the retiring key, among them %s; replace and revoke them, or force the step",
+			len(retiringIDs), strings.Join(retiringIDs[:min(len(retiringIDs), 5)], ", "))
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package server
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
+	createToken := func(request *umbrav1.CreateTokenRequest) *client.Client {
+		return c.operator.WithToken(requireValue(c.operator.Tokens.CreateToken(ctx, request)).Token)
+	}
+	rotate := func(caller *client.Client, step umbrav1.KeyRotationStep, isForced bool) error {
+		return getError(caller.Tokens.RotateTokenKey(ctx, &umbrav1.RotateTokenKeyRequest{Step: step, Force: isForced}))
+	}
+	const begin, finish = umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN, umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH
+	oldTenant := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: testTenant})
+	watch := requireValue(oldTenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
+	requireValue(watch.Recv())
+	leakedSeed := c.nodes["s0"].server.loadView().TokenKeySeed
+
+	requireCode(t, codes.OK, errors.Join(rotate(c.operator, begin, false), rotate(c.operator, begin, false)))
+	newOperator := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_OPERATOR})
+	if info := requireValue(oldTenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info; !info.Retiring {
+		t.Errorf("token = %v, expected it to be retiring", info)
+	}
+	requireCode(t, codes.FailedPrecondition, rotate(c.operator, finish, true))
+	requireCode(t, codes.FailedPrecondition, rotate(newOperator, finish, false))
+	requireCode(t, codes.OK, rotate(newOperator, finish, true))
+
+	var err error
+	for err == nil {
+		_, err = watch.Recv()
+	}
+	requireCode(t, codes.Unauthenticated, err)
+	for generation := range uint32(3) {
+		claims := auth.NewClaims(auth.RoleOperator, "old key", "", time.Now(), 0)
+		claims.KeyGeneration = generation
+		signed := c.operator.WithToken(requireValue(auth.SignToken(ed25519.NewKeyFromSeed(leakedSeed), claims)))
+		requireCode(t, codes.Unauthenticated, getError(signed.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
+	}
+	c.operator = newOperator
+	c.restartEachServer()
+	requireCode(t, codes.Unauthenticated, getError(oldTenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
+}
+
+func TestRevocationOfAnUnknownNameFails(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0", Cells: []string{"p0-c0"}}, t.TempDir())
+	revokeAgent := func(name string, isForced bool) error {
+		return getError(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: name, Force: isForced}))
+	}
+	requireCode(t, codes.NotFound, revokeAgent("p0-c0", false))
+	requireCode(t, codes.OK, errors.Join(revokeAgent("p0", false), revokeAgent("p1", true)))
+
+	offlineID := requireValue(c.tenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info.Id
+	requireCode(t, codes.NotFound, getError(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID})))
+	requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID, Force: true}))
+	requireCode(t, codes.Unauthenticated, getError(c.tenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
+}
