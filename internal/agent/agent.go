@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/fault"
@@ -122,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
 		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(),
-		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: a.ExecUnavailable,
+		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 	}
 	storageBytes, memoryBytes, err := measureCapacity(a.DataDirectory)
 	if record.StorageBytes == 0 {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -18,7 +19,14 @@ const (
 	// They take about 1 s and 20 s.
 	maxStartFailures  = 5
 	maxCommitFailures = 11
+	maxMessageBytes   = 1024
 )
+
+// SanitizeMessage returns text as short, valid UTF-8. An error may quote a job's
+// file name, and protobuf refuses to encode any message with an invalid string.
+func SanitizeMessage(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), maxMessageBytes)], "\uFFFD")
+}
 
 // NotifyExit records that a driver instance has ended by itself.
 func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
@@ -67,6 +75,7 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 	c.visitJob(j)
 	c.dropCommit(j)
 	c.dropMove(j)
+	exit.Failure = SanitizeMessage(exit.Failure)
 	exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), c.getLedgerTime(), j.workDone
 	if j.origin.Spec.Exec == nil {
 		exit.WorkDone = min(exit.WorkDone, getRequestedWork(j.origin))
@@ -81,6 +90,7 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 // abandonInstance ends an instance without a result.
 func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
 	if j.origin == nil {
+		exit.Failure = SanitizeMessage(exit.Failure)
 		exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), j.exit.ExitedAt, j.exit.WorkDone
 		j.exit, j.commit = exit, &commit{purpose: PurposeResult, isCaptured: true}
 		return

@@ -38,6 +38,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"upload with another digest is discarded", testWrongDigest},
 		{"artifacts are private and pinned", testArtifactAccess},
 		{"failed attempt is retried from its checkpoint", testRetry},
+		{"failure that names a file in another encoding is reported", testInvalidFileName},
 		{"overrun is extended up to max_duration", testOverrun},
 		{"cooperating job moves from its last checkpoint", testCooperatingMove},
 		{"job that was moved before its first call starts again", testMoveBeforeFirstCall},
@@ -217,6 +218,15 @@ func testRetry(t jobTest) {
 	t.requireNoError(err)
 	if logs := t.readLogs("retry", false); task.GetExitCode() != 3 || task.FailedAttempts != 2 || len(outputs) != 0 || logs != "1\n2\n" {
 		t.Errorf("task = %v, outputs = %v, logs = %q", task, outputs, logs)
+	}
+}
+
+func testInvalidFileName(t jobTest) {
+	spec := newScriptSpec(`mkdir out; ln -s /nonexistent out/$(printf 'caf\351')`)
+	spec.OutputPaths = []string{"out"}
+	t.submit("latin-1", spec)
+	if task := t.waitForState("latin-1", umbrav1.TaskState_TASK_STATE_FAILED); !strings.Contains(task.Failure, "caf") {
+		t.Errorf("failure = %q, expected it to name the file", task.Failure)
 	}
 }
 
