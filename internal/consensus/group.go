@@ -103,11 +103,13 @@ func (g *Group) update(change func(*Node)) {
 		return
 	}
 	change(g.node)
-	for _, message := range g.node.TakeMessages() {
-		g.host.sendMessage(message)
-	}
+	// The goroutine that is woken last runs next on this thread, without waiting for
+	// another. A follower's sync ends after the leader's, so messages beat the write.
 	if g.node.HasWrite() {
 		signal(g.writeReady)
+	}
+	for _, message := range g.node.TakeMessages() {
+		g.host.sendMessage(message)
 	}
 	if g.node.HasEvents() {
 		signal(g.eventsReady)

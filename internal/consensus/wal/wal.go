@@ -22,10 +22,16 @@ var ErrCorrupt = errors.New("write-ahead log is corrupt")
 // A sync that grows the file must also commit file system metadata, which more
 // than doubles its latency. Small frames therefore overwrite zeros that were
 // written ahead of them; large frames amortize that cost by themselves.
+//
+// The zeros are written in parts, because the page cache allocates a folio as large
+// as the write, and every later sync walks all blocks of the folio that it touches.
 const (
 	zeroFillBytes   = 1 << 20
+	zeroWriteBytes  = 64 << 10
 	largeFrameBytes = 128 << 10
 )
+
+var zeros [zeroWriteBytes]byte
 
 // Record is one item to append. Its owner defines the types.
 type Record struct {
@@ -66,18 +72,26 @@ func (l *Log) Append(records []Record) ([]Location, error) {
 	if err != nil {
 		return nil, err
 	}
-	end := l.length + int64(len(frame))
-	if end > l.fileLength && len(frame) < largeFrameBytes {
-		frame = append(frame, make([]byte, max(0, min(zeroFillBytes, l.segmentBytes-end)))...)
-	}
 	l.buffer = frame
-	if err := writeAndSync(l.file, frame, l.length); err != nil {
+	if err := l.writeFrame(frame); err != nil {
 		// The kernel may have dropped the dirty pages, so this file is not used again.
 		return nil, errors.Join(fmt.Errorf("append to %s: %w", l.getPath(l.lastSegment), err), l.Close())
 	}
-	l.fileLength = max(l.fileLength, l.length+int64(len(frame)))
-	l.length = end
+	l.length += int64(len(frame))
 	return locations, nil
+}
+
+func (l *Log) writeFrame(frame []byte) error {
+	if end := l.length + int64(len(frame)); end > l.fileLength {
+		for l.fileLength = end; len(frame) < largeFrameBytes && l.fileLength < min(end+zeroFillBytes, l.segmentBytes); {
+			count, err := l.file.WriteAt(zeros[:min(zeroWriteBytes, l.segmentBytes-l.fileLength)], l.fileLength)
+			if err != nil {
+				return err
+			}
+			l.fileLength += int64(count)
+		}
+	}
+	return writeAndSync(l.file, frame, l.length)
 }
 
 func (l *Log) startSegment() error {
