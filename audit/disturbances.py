@@ -71,6 +71,20 @@ class Disturber:
             time.sleep(self.random.uniform(0, 0.3))
             self.client.call_with_retries(OPERATOR, "FleetService/RestoreCell", {"cell": name})
 
+    def start_slot_move(self) -> None:
+        """Gives a shard more platforms, without cells, so that it becomes the home of more slots."""
+        shards = self.client.call_with_retries(OPERATOR, "ClusterService/GetCluster", {})["shards"]
+        shard = min((shard for shard in shards if "platforms" in shard), key=lambda shard: shard.get("slotCount", 0))
+        for _ in range(sum(len(shard.get("platforms", [])) for shard in shards) // 3):
+            request = {"platform": f"empty{self.random.getrandbits(32)}", "shard": shard.get("shard", 0)}
+            self.client.call_with_retries(OPERATOR, "ClusterService/AddPlatform", request)
+        self.client.call_with_retries(OPERATOR, "ClusterService/RebalanceSlots", {})
+
+    def inject_move_slots(self) -> None:
+        for _ in range(2):
+            self.start_slot_move()
+            time.sleep(3)
+
     def inject_flood(self) -> None:
         """One tenant fills the queues with copies of its requests, without backoff, while every limit is cut."""
         start = time.time()

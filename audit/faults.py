@@ -39,7 +39,9 @@ class Injector(Disturber):
     def is_healthy(self) -> bool:
         try:
             cells = self.client.call_once(OPERATOR, "FleetService/ListCells", {"pageSize": 1000})["cells"]
-            is_converged = all(shard.get("converged") for shard in self.get_shards())
+            is_converged = all(
+                shard.get("converged") and "incomingSlotCount" not in shard for shard in self.get_shards()
+            )
         except CallError:
             return False
         return is_converged and all(cell["state"] == "CELL_STATE_READY" for cell in cells)
@@ -248,6 +250,16 @@ class Injector(Disturber):
 
     def inject_add_shard(self) -> None:
         self.run_command("cluster", "add-shard", str(len(self.get_shards())), *self.cluster.servers)
+
+    def inject_move_slots_during_failovers(self) -> None:
+        """The paused servers return with the previous slot table."""
+        names = self.choose_minority()
+        self.cluster.send_signal(names, signal.SIGSTOP)
+        self.start_slot_move()
+        self.pause_processes(names, 2)
+        wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+        self.start_slot_move()
+        self.inject_kill_servers()
 
     def probe_access(self, case: str, token: str, expected_code: str, tenant: str = "") -> None:
         """Lists tasks with token on every server."""

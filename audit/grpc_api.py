@@ -53,8 +53,9 @@ class GrpcClient(Client):
     def read_stream(self, tenant: str, method: str, request: Json, endpoint: str = "") -> Iterator[Json]:
         return self._run_call(tenant, method, request)
 
-    def submit_on_stream(self, tenant: str, requests: list[Json], copy_count: int = 1) -> None:
+    def submit_on_stream(self, tenant: str, requests: list[Json], copy_count: int, is_unordered: bool = False) -> None:
         """Sends one pipelined batch of copy_count copies for each request, and records each request's result."""
         with self.record_submissions(tenant, requests, "stream") as results:
-            (response,) = self._run_call(tenant, "TaskService/SubmitTasks", {"requests": requests}, copy_count)
+            batch = {"requests": requests, "unordered": is_unordered}
+            (response,) = self._run_call(tenant, "TaskService/SubmitTasks", batch, copy_count)
             results += response["results"]

@@ -198,7 +198,11 @@ def check_accounting(history: History) -> Violations:
     """At the end, every reservation is released, and usage counts each task once."""
     for event in history.events["final_fleet"]:
         for cell in event["cells"]:
-            if cell.get("jobCount") or cell.get("moveCount") or cell["reservedPowerWatts"] != cell["safetyPowerWatts"]:
+            if (
+                cell.get("jobCount")
+                or cell.get("moveCount")
+                or cell.get("reservedPowerWatts") != cell.get("safetyPowerWatts")
+            ):
                 yield f"{cell['name']} is not idle: {cell}"
         counts = Counter((task["tenant"], task["state"]) for task in history.final_tasks.values())
         for usage in event["usage"]:
@@ -244,9 +248,12 @@ def check_errors(history: History) -> Violations:
 
 
 def check_recovery(history: History) -> Violations:
-    """After each fault, every replica and cell returns to service without an operator, and no process crashes."""
+    """After each fault, every replica, cell and request ID returns to service by itself, and no process crashes."""
     for event in history.events["fault"]:
         if not event["is_recovered"] or event["exited"]:
             yield f"after {event['name']}: is_recovered={event['is_recovered']}, exited={event['exited']}"
+    for event in history.events["last_attempt"]:
+        if event["code"] in RETRYABLE_CODES:
+            yield f"{event['key']} still gets {event['code']} after the faults"
     if not history.events["final_fleet"]:
         yield "the final state could not be read"

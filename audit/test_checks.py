@@ -88,6 +88,7 @@ def build_events() -> Events:
         "old_write": build_write(1, 1),
         "new_write": build_write(2, 2),
         "read": build_call(3, "TenantService/GetTenant", {}, {"quota": {"liveTasks": "2"}}),
+        "attempt": {"kind": "last_attempt", "key": KEY, "code": "ok"},
         "access": {"kind": "access", "case": "", "endpoint": "", "code": "ok", "expected_code": "ok"},
         "submit": build_call(1, "TaskService/SubmitTask", {"spec": spec}, {"task": pending}),
         "approve": build_call(2, "TaskService/ApproveTask", {"approved": True}, {"task": running}),
@@ -194,6 +195,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("errors", "command.exit_code", 1),
     ("recovery", "fault.is_recovered", False),
     ("recovery", "fault.exited", ["server-0"]),
+    ("recovery", "attempt.code", "unavailable"),
     ("recovery", "fleet", DELETE),
 ]
 

@@ -17,7 +17,15 @@ from pathlib import Path
 from api import OPERATOR, RETRYABLE_CODES, CallError, Client, Json
 from cluster import wait_until
 from grpc_api import GrpcClient
-from history import APPROVAL_THRESHOLD_WATTS, CAPPED_POWER_WATTS, CAPPED_TENANT, FLOODING_TENANT, Key, is_finished
+from history import (
+    APPROVAL_THRESHOLD_WATTS,
+    CAPPED_POWER_WATTS,
+    CAPPED_TENANT,
+    FLOODING_TENANT,
+    Key,
+    get_key,
+    is_finished,
+)
 
 TENANTS = ["example", "korin-survey"]
 JOB_DIRECTORY = Path(__file__).parent / "jobs"
@@ -46,6 +54,7 @@ class Workload:
         self.load_factor = math.ceil(math.sqrt(self.cell_count / 60))
         self.requests: list[tuple[str, Json]] = []
         self.live_keys: set[Key] = set()
+        self.watched_keys: set[Key] = set()
         self.is_submitting = self.is_watching = True
         self.submitters: list[threading.Thread] = []
         self.observers: list[threading.Thread] = []
@@ -96,7 +105,8 @@ class Workload:
     def update_live_keys(self, commit: Json) -> None:
         for task in commit.get("tasks", []):
             update = self.live_keys.discard if is_finished(task) else self.live_keys.add
-            update((task["tenant"], task["requestId"]))
+            update(get_key(task))
+            self.watched_keys.add(get_key(task))
 
     def watch_meters(self) -> None:
         """Records the simulator's samples, and the end of each stream of them."""
@@ -143,7 +153,7 @@ class Workload:
         self.requests += [(tenant, request) for request in requests]
         form = self.random.choice(["unary", "unary", "batch", "batch", "stream"])
         if form == "stream":
-            self.grpc_client.submit_on_stream(tenant, requests, copy_count=self.random.randint(1, 3))
+            self.grpc_client.submit_on_stream(tenant, requests, self.random.randint(1, 3), self.random.random() < 0.5)
         elif form == "batch":
             self.choose_client().submit_batch(tenant, requests)
         else:
@@ -268,11 +278,22 @@ class Workload:
         if task.get("checkpoint", {}).get("outputCount"):
             wait_until(lambda: self.read_results(key, has_logs="exec" in task["spec"], is_final=True), 10)
 
+    def repeat_submission(self, tenant: str, request: Json) -> None:
+        code = "ok"
+        try:
+            self.client.call_with_retries(tenant, "TaskService/SubmitTask", request, timeout_seconds=10)
+        except CallError as error:
+            code = error.code
+        self.record_event("last_attempt", key=(tenant, request["requestId"]), code=code)
+
     def stop(self, timeout_seconds: float) -> None:
-        """Waits for every task to finish, and records the final state."""
+        """Repeats the submissions that created no task, waits for every task to finish, and records the final state."""
         self.is_submitting = False
         for thread in self.submitters:
             thread.join(timeout_seconds)
+        for tenant, request in self.requests:
+            if (tenant, request["requestId"]) not in self.watched_keys:
+                self.repeat_submission(tenant, request)
         time.sleep(2)
         wait_until(lambda: not self.live_keys, timeout_seconds)
         with ThreadPoolExecutor(8) as pool:

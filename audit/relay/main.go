@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"log"
 	"os"
@@ -103,7 +104,7 @@ func runCall(cluster *client.Client, next call, deliver func(proto.Message)) err
 	case "SubmitTaskBatch":
 		response = submitMany(ctx, cluster, request.(*umbrav1.SubmitTasksRequest).Requests)
 	case "SubmitTasks":
-		response, err = submitOnStream(ctx, cluster, request.(*umbrav1.SubmitTasksRequest).Requests, next.CopyCount)
+		response, err = submitOnStream(ctx, cluster, request.(*umbrav1.SubmitTasksRequest), next.CopyCount)
 	default:
 		err = cluster.Invoke(ctx, "/umbra.v1."+next.Method, request, response)
 	}
@@ -132,30 +133,36 @@ func submitMany(ctx context.Context, cluster *client.Client, requests []*umbrav1
 
 // submitOnStream pipelines one batch of copyCount copies for each request. A
 // request's result is the first task among its copies, or else the last error.
-func submitOnStream(ctx context.Context, cluster *client.Client, requests []*umbrav1.SubmitTaskRequest, copyCount int) (*umbrav1.SubmitTasksResponse, error) {
+func submitOnStream(ctx context.Context, cluster *client.Client, batch *umbrav1.SubmitTasksRequest, copyCount int) (*umbrav1.SubmitTasksResponse, error) {
 	stream, err := cluster.Tasks.SubmitTasks(ctx)
 	if err != nil {
 		return nil, err
 	}
 	go func() {
 		// Recv reports the status of a stream that refuses a message.
-		for _, request := range requests {
-			_ = stream.Send(&umbrav1.SubmitTasksRequest{Requests: slices.Repeat([]*umbrav1.SubmitTaskRequest{request}, copyCount)})
+		for _, request := range batch.Requests {
+			_ = stream.Send(&umbrav1.SubmitTasksRequest{Requests: slices.Repeat([]*umbrav1.SubmitTaskRequest{request}, copyCount), Unordered: batch.Unordered})
 		}
 		_ = stream.CloseSend()
 	}()
-	response := &umbrav1.SubmitTasksResponse{}
-	for {
-		batch, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return response, nil
+	results := make([]*umbrav1.SubmitResult, len(batch.Requests))
+	for resultCount := 0; ; {
+		response, err := stream.Recv()
+		if expectedCount := len(results) * copyCount; errors.Is(err, io.EOF) && resultCount != expectedCount {
+			return nil, fmt.Errorf("the stream had %d results, expected %d", resultCount, expectedCount)
+		} else if errors.Is(err, io.EOF) {
+			return &umbrav1.SubmitTasksResponse{Results: results}, nil
 		} else if err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(batch.Results, func(result *umbrav1.SubmitResult) bool { return result.Task != nil })
-		if index < 0 {
-			index = len(batch.Results) - 1
+		for _, result := range response.Results {
+			index := resultCount / copyCount
+			if resultCount++; batch.Unordered {
+				index = int(result.RequestIndex) / copyCount
+			}
+			if results[index].GetTask() == nil {
+				results[index] = result
+			}
 		}
-		response.Results = append(response.Results, batch.Results[index])
 	}
 }
