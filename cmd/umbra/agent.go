@@ -25,7 +25,7 @@ type agentFlags struct {
 	listenAddress, metricsListenAddress string
 	execConfig                          exec.Config
 	isExecDisabled                      bool
-	isDebug                             bool
+	logLevel                            slog.Level
 }
 
 func newAgentCommand() *cobra.Command {
@@ -50,7 +50,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.metricsListenAddress, "metrics-listen", "", "`address` that serves /metrics over plain HTTP (default: none)")
 	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
-	flags.BoolVar(&options.isDebug, "debug", false, "also log each operation and each failed incoming transfer")
+	addLogLevelFlag(command, &options.logLevel)
 	flags.StringVar(&options.faultSocket, "fault-socket", "", "`path` of a socket through which tests inject faults")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {
@@ -63,11 +63,7 @@ func newAgentCommand() *cobra.Command {
 
 func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	config := options.config
-	level := slog.LevelInfo
-	if options.isDebug {
-		level = slog.LevelDebug
-	}
-	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: options.logLevel}))
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}

@@ -64,18 +64,23 @@ func newPolicyCommand() *cobra.Command {
 		})
 	}
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, _ []string) error {
-		if proto.Size(update) > 0 {
-			if _, err := cluster.Policy.UpdatePolicy(command.Context(), &umbrav1.UpdatePolicyRequest{Policy: update}); err != nil {
-				return err
-			}
-		}
-		response, err := cluster.Policy.GetPolicy(command.Context(), &umbrav1.GetPolicyRequest{})
-		if err != nil {
-			return err
-		}
-		return printResult(command, response, func(rows *table) { addPolicyRows(rows, response.Policy) })
+		return updatePolicy(command, cluster, update)
 	})
 	return command
+}
+
+// updatePolicy applies the fields that update sets, if there are any, and prints the policy.
+func updatePolicy(command *cobra.Command, cluster *connection, update *umbrav1.Policy) error {
+	if proto.Size(update) > 0 {
+		if _, err := cluster.Policy.UpdatePolicy(command.Context(), &umbrav1.UpdatePolicyRequest{Policy: update}); err != nil {
+			return err
+		}
+	}
+	response, err := cluster.Policy.GetPolicy(command.Context(), &umbrav1.GetPolicyRequest{})
+	if err != nil {
+		return err
+	}
+	return printResult(command, response, func(rows *table) { addPolicyRows(rows, response.Policy) })
 }
 
 func addPolicyRows(rows *table, policy *umbrav1.Policy) {
@@ -86,11 +91,12 @@ func addPolicyRows(rows *table, policy *umbrav1.Policy) {
 	}
 	rows.addField("Approval threshold", threshold)
 	for _, setting := range listPolicyDurations(policy) {
-		value := "default"
-		if *setting.field != nil {
-			value = units.FormatDuration((*setting.field).AsDuration())
-		}
-		rows.addField(setting.label, value)
+		rows.addField(setting.label, units.FormatDuration((*setting.field).AsDuration()))
+	}
+	rows.addRow()
+	rows.addRow("DEFAULT QUOTA", "LIMIT")
+	for _, row := range listQuotaRows(policy.DefaultQuota, nil) {
+		rows.addRow(row.label, row.limit)
 	}
 }
 

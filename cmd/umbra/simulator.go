@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -59,8 +58,7 @@ func runSimulator(command *cobra.Command, options simulatorFlags) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := client.New(&client.Config{Endpoints: node.Bundle().ServerAddresses},
-		client.Options{TLS: node.NewClientConfig(pki.ExpectRole(pki.RoleServer))})
+	cluster, err := enroll.Connect(node)
 	if err != nil {
 		return err
 	}
@@ -83,6 +81,5 @@ func runSimulator(command *cobra.Command, options simulatorFlags) error {
 	config.BackplaneAddress = cmp.Or(config.BackplaneAddress, backplaneListener.Addr().String())
 	config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil))
 	config.Logger.Info("serving", "address", apiListener.Addr().String(), "backplane_address", config.BackplaneAddress, "cell_count", config.Fleet.CountCells())
-	go enroll.RunRenewal(command.Context(), node, new(net.Dialer).DialContext)
 	return simulator.Serve(command.Context(), config, node, cluster, apiListener, backplaneListener)
 }

@@ -49,7 +49,7 @@ func printTenant(command *cobra.Command, cluster *connection, name string) error
 		return err
 	}
 	return printResult(command, tenant, func(rows *table) {
-		usage, quota, load := tenant.Usage, tenant.Quota, tenant.Load
+		usage, quota := tenant.Usage, tenant.Quota
 		rows.addField("Tenant", tenant.Tenant)
 		rows.addField("Finished tasks", fmt.Sprintf("%d succeeded, %d failed, %d cancelled, %d rejected",
 			usage.GetSucceededTasks(), usage.GetFailedTasks(), usage.GetCancelledTasks(), usage.GetRejectedTasks()))
@@ -60,20 +60,30 @@ func printTenant(command *cobra.Command, cluster *connection, name string) error
 		}
 		rows.addRow()
 		rows.addRow("QUOTA", "IN USE", "LIMIT", "REMAINING")
-		addQuotaRow(rows, "Running power", load.GetRunningPowerWatts(), quota.GetRunningPowerWatts(), units.FormatWatts)
-		addQuotaRow(rows, "Critical power", load.GetCriticalPowerWatts(), quota.GetCriticalPowerWatts(), units.FormatWatts)
-		addQuotaRow(rows, "Reserved energy", load.GetReservedEnergyWattHours(), quota.GetReservedEnergyWattHours(), units.FormatWattHours)
-		addQuotaRow(rows, "Live tasks", load.GetLiveTasks(), quota.GetLiveTasks(), func(count int64) string { return fmt.Sprint(count) })
-		addQuotaRow(rows, "Storage", load.GetStorageBytes(), quota.GetStorageBytes(), units.FormatBytes)
+		for _, row := range listQuotaRows(quota, tenant.Load) {
+			rows.addRow(row.label, row.used, row.limit, row.remaining)
+		}
 	})
 }
 
-func addQuotaRow[Amount int64 | float64](rows *table, label string, used, limit Amount, format func(Amount) string) {
-	if limit == 0 {
-		rows.addRow(label, format(used), "default", "-")
-	} else {
-		rows.addRow(label, format(used), format(limit), format(max(0, limit-used)))
+type quotaRow struct{ label, used, limit, remaining string }
+
+func listQuotaRows(quota *umbrav1.Quota, load *umbrav1.Load) []quotaRow {
+	return []quotaRow{
+		newQuotaRow("Running power", load.GetRunningPowerWatts(), quota.GetRunningPowerWatts(), units.FormatWatts),
+		newQuotaRow("Critical power", load.GetCriticalPowerWatts(), quota.GetCriticalPowerWatts(), units.FormatWatts),
+		newQuotaRow("Reserved energy", load.GetReservedEnergyWattHours(), quota.GetReservedEnergyWattHours(), units.FormatWattHours),
+		newQuotaRow("Live tasks", load.GetLiveTasks(), quota.GetLiveTasks(), func(count int64) string { return fmt.Sprint(count) }),
+		newQuotaRow("Storage", load.GetStorageBytes(), quota.GetStorageBytes(), units.FormatBytes),
 	}
+}
+
+// newQuotaRow shows a limit of 0 as the share that the scheduler gives every tenant.
+func newQuotaRow[Amount int64 | float64](label string, used, limit Amount, format func(Amount) string) quotaRow {
+	if limit == 0 {
+		return quotaRow{label, format(used), "fair share", "-"}
+	}
+	return quotaRow{label, format(used), format(limit), format(max(0, limit-used))}
 }
 
 func newTenantListCommand() *cobra.Command {
@@ -104,8 +114,8 @@ func newTenantListCommand() *cobra.Command {
 
 func newTenantSetQuotaCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set-quota NAME", Short: "Replace a tenant's quota; an omitted limit returns to the default", Args: cobra.ExactArgs(1),
-		Example: "  umbra tenant set-quota korin-survey --running-power 50kW --critical-power 5kW --weight 2",
+		Use: "set-quota {NAME | --default}", Short: "Replace a tenant's quota; an omitted limit returns to the default", Args: cobra.MaximumNArgs(1),
+		Example: "  umbra tenant set-quota korin-survey --running-power 50kW --critical-power 5kW --weight 2\n  umbra tenant set-quota --default --live-tasks 10000",
 	}
 	quota, flags := &umbrav1.Quota{}, command.Flags()
 	flags.Var(newWattsValue(&quota.RunningPowerWatts), "running-power", "power of the tenant's running jobs")
@@ -114,7 +124,14 @@ func newTenantSetQuotaCommand() *cobra.Command {
 	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
 	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "storage of its checkpoints, results and artifacts")
 	flags.Int64Var(&quota.Weight, "weight", 0, "its share of contended capacity, relative to other tenants")
+	isDefault := flags.Bool("default", false, "replace the default quota, which applies on each shard to every tenant")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		if *isDefault == (len(arguments) > 0) {
+			return newUsageError("expected either a tenant's name or --default")
+		}
+		if *isDefault {
+			return updatePolicy(command, cluster, &umbrav1.Policy{DefaultQuota: quota})
+		}
 		if _, err := cluster.Tenants.SetQuota(command.Context(), &umbrav1.SetQuotaRequest{Tenant: arguments[0], Quota: quota}); err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -12,21 +14,53 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// pinInputs keeps the artifacts that a submission names until its deadline, and
-// fills in their sizes, by which the planner reserves storage and staging time.
-func (s *Server) pinInputs(ctx context.Context, submit *ledgerpb.SubmitCommand) error {
-	for _, input := range submit.Spec.Inputs {
-		pin := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: submit.Spec.Deadline}}
-		object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: submit.Tenant, Name: input.Artifact}, pin, nil)
-		if code := status.Code(err); code == codes.NotFound || code == codes.FailedPrecondition {
-			return s.copyInputSizes(ctx, submit, newInputError(err))
+// maxConcurrentPins is large enough for the pins of a batch to share a commit.
+const maxConcurrentPins = 256
+
+// artifactPin is the one pin of an artifact for a batch, and its result.
+type artifactPin struct {
+	until     int64
+	sizeBytes int64
+	err       error
+}
+
+// pinInputs keeps the artifacts that submissions name until their deadlines. It fills in
+// each input's size, by which the planner reserves storage and staging time, or else the submission's error.
+func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
+	type artifactName struct{ tenant, name string }
+	pins := map[artifactName]*artifactPin{}
+	for _, entry := range submissions {
+		for _, input := range entry.submit.Spec.Inputs {
+			name := artifactName{entry.submit.Tenant, input.Artifact}
+			pins[name] = cmp.Or(pins[name], &artifactPin{})
+			pins[name].until = max(pins[name].until, entry.submit.Spec.Deadline)
 		}
-		if err != nil {
-			return err
-		}
-		input.SizeBytes = object.ReservedBytes
 	}
-	return nil
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentPins)
+	for name, pin := range pins {
+		calls.Go(func() error {
+			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}}
+			object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: name.tenant, Name: name.name}, command, nil)
+			pin.sizeBytes, pin.err = object.GetReservedBytes(), err
+			return nil
+		})
+	}
+	_ = calls.Wait() // Each pin holds its own error.
+	for _, entry := range submissions {
+		for _, input := range entry.submit.Spec.Inputs {
+			pin := pins[artifactName{entry.submit.Tenant, input.Artifact}]
+			input.SizeBytes, entry.err = pin.sizeBytes, cmp.Or(entry.err, pin.err)
+		}
+		if isMissingInput(entry.err) {
+			entry.err = s.copyInputSizes(ctx, entry.submit, newInputError(entry.err))
+		}
+	}
+}
+
+// isMissingInput reports whether err says that an artifact does not exist or is incomplete.
+func isMissingInput(err error) bool {
+	return status.Code(err) == codes.NotFound || status.Code(err) == codes.FailedPrecondition
 }
 
 // copyInputSizes lets a retry match its task after the artifacts are gone. It
@@ -52,7 +86,7 @@ func (s *Server) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitComm
 func (s *Server) measureInputs(ctx context.Context, tenant string, spec *ledgerpb.Spec) error {
 	for _, input := range spec.Inputs {
 		object, err := s.findCompleteArtifact(ctx, &shardpb.ArtifactKey{Tenant: tenant, Name: input.Artifact})
-		if code := status.Code(err); code == codes.NotFound || code == codes.FailedPrecondition {
+		if isMissingInput(err) {
 			return newInputError(err)
 		}
 		if err != nil {

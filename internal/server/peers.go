@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -11,6 +14,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/gateway"
+	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 
@@ -104,4 +109,42 @@ func callEveryServer[R any](ctx context.Context, s *Server, call func(context.Co
 	}
 	calls.Wait()
 	return answers
+}
+
+func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn, error) {
+	peer := s.loadView().FindServer(name)
+	if peer == nil {
+		return nil, fmt.Errorf("server %s is not in the directory", name)
+	}
+	tcpConnection, err := s.config.Injector.DialContext(ctx, "tcp", peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	config := s.credentials.NewClientConfig(s.expectServer(name))
+	config.NextProtos = []string{gateway.RawProtocol}
+	connection := tls.Client(tcpConnection, config)
+	if err := connection.HandshakeContext(ctx); err != nil {
+		tcpConnection.Close()
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (s *Server) acceptRaftConnection(connection *tls.Conn) {
+	identity, _ := pki.GetPeerIdentity(connection.ConnectionState())
+	if s.expectServer(identity.Name)(identity) != nil {
+		connection.Close()
+		return
+	}
+	s.host.Accept(identity.Name, connection)
+}
+
+// expectServer accepts the named server unless its certificate is revoked.
+func (s *Server) expectServer(name string) pki.Verifier {
+	return func(identity pki.Identity) error {
+		if s.loadView().IsRevoked(identity) {
+			return fmt.Errorf("the certificate of %s is revoked", identity)
+		}
+		return pki.ExpectServer(name)(identity)
+	}
 }

@@ -13,8 +13,10 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/convert"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
 // policyService treats the policy of shard 0 as the cluster's. The leader of
@@ -26,7 +28,7 @@ type policyService struct {
 
 func (s *policyService) GetPolicy(ctx context.Context, _ *umbrav1.GetPolicyRequest) (*umbrav1.GetPolicyResponse, error) {
 	policy, err := s.readPolicy(ctx, 0)
-	return &umbrav1.GetPolicyResponse{Policy: convert.ToAPIPolicy(policy)}, err
+	return &umbrav1.GetPolicyResponse{Policy: convert.ToAPIPolicy(addPolicyDefaults(policy))}, err
 }
 
 func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.UpdatePolicyRequest) (*umbrav1.UpdatePolicyResponse, error) {
@@ -38,7 +40,18 @@ func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.Updat
 	if err != nil {
 		return nil, err
 	}
-	return &umbrav1.UpdatePolicyResponse{Policy: convert.ToAPIPolicy(policy)}, nil
+	return &umbrav1.UpdatePolicyResponse{Policy: convert.ToAPIPolicy(addPolicyDefaults(policy))}, nil
+}
+
+// addPolicyDefaults returns policy with the value in force for each zero field that has a fixed default.
+func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
+	resolved := &ledgerpb.Policy{
+		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: planner.DefaultObjectRetention,
+		CellTimeout: planner.DefaultCellTimeout, PlatformTimeout: planner.DefaultPlatformTimeout,
+		DefaultQuota: &ledgerpb.Quota{Weight: 1, LiveTasks: planner.DefaultLiveTasks, StorageBytes: planner.DefaultStorageQuota},
+	}
+	proto.Merge(resolved, policy)
+	return resolved
 }
 
 // readPolicy never returns a nil policy.

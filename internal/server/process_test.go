@@ -84,7 +84,7 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	i.runCommand("", "cluster init --output umbra --certificate-lifetime 20s a=%s", firstAddress)
 	stopFirst := start("server", "a", "")
 	hardwareAddress, secondAddress := reserveAddress(), reserveAddress()
-	join("sensor", "hardware sensor")
+	join("sensor", "hardware sensor --host 127.0.0.78")
 	start("simulator", "sensor", fmt.Sprintf("--platforms 1 --cells-per-platform 1 --listen %s --backplane-listen %s", hardwareAddress, reserveAddress()))
 	join("p0-c0", "agent p0-c0")
 	start("agent", "p0-c0", "--hardware "+hardwareAddress)
@@ -98,7 +98,7 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	}
 	configPath := filepath.Join(i.directory, "umbra/operator.json")
 	config := requireValue(client.LoadConfig(configPath))
-	config.Endpoints = []string{secondAddress}
+	config.Endpoints, config.SimulatorEndpoint = []string{secondAddress}, hardwareAddress
 	requireCode(t, codes.OK, os.WriteFile(configPath, requireValue(json.Marshal(config)), 0o600))
 	i.runCommand("", "cluster remove-server a --successor b")
 	stopFirst()
@@ -109,6 +109,10 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	spec.Duration = durationpb.New(100 * time.Millisecond)
 	requireValue(tenant.Submit(t.Context(), "first", spec))
 	waitForState(t, tenant, "first", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+
+	// The simulator started with only the first server's address.
+	i.runCommand("", "limit set --target p0 --power-factor 0.5")
+	clustertest.WaitUntil(t, "the cut is published", func() bool { return strings.Contains(i.runCommand("", "cell list"), "/1000W") })
 
 	own := &umbrav1.TokenInfo{}
 	requireCode(t, codes.OK, protojson.Unmarshal([]byte(i.runCommand("", "token show --json")), own))

@@ -1,16 +1,9 @@
-// Package server is the `umbra server` process: it hosts replicas, and serves
-// the API on top of a [router.Router].
-//
-// Each service has a file. A handler validates its request with package
-// convert, picks shards from the cached directory, and runs commands and
-// queries through the router. access.go decides who may call what.
 package server
 
 import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -275,42 +268,4 @@ func (s *Server) Close() error {
 	}
 	s.loops.Wait()
 	return errors.Join(s.router.Close(), s.host.Close(), s.peers.close(), s.dataLock.Close())
-}
-
-func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn, error) {
-	peer := s.loadView().FindServer(name)
-	if peer == nil {
-		return nil, fmt.Errorf("server %s is not in the directory", name)
-	}
-	tcpConnection, err := s.config.Injector.DialContext(ctx, "tcp", peer.Address)
-	if err != nil {
-		return nil, err
-	}
-	config := s.credentials.NewClientConfig(s.expectServer(name))
-	config.NextProtos = []string{gateway.RawProtocol}
-	connection := tls.Client(tcpConnection, config)
-	if err := connection.HandshakeContext(ctx); err != nil {
-		tcpConnection.Close()
-		return nil, err
-	}
-	return connection, nil
-}
-
-func (s *Server) acceptRaftConnection(connection *tls.Conn) {
-	identity, _ := pki.GetPeerIdentity(connection.ConnectionState())
-	if s.expectServer(identity.Name)(identity) != nil {
-		connection.Close()
-		return
-	}
-	s.host.Accept(identity.Name, connection)
-}
-
-// expectServer accepts the named server unless its certificate is revoked.
-func (s *Server) expectServer(name string) pki.Verifier {
-	return func(identity pki.Identity) error {
-		if s.loadView().IsRevoked(identity) {
-			return fmt.Errorf("the certificate of %s is revoked", identity)
-		}
-		return pki.ExpectServer(name)(identity)
-	}
 }

@@ -203,9 +203,10 @@ func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitT
 
 // submitWithInputs first pins each request's artifacts, which may be on any shard.
 func (s *Server) submitWithInputs(ctx context.Context, submissions []*submission, finish finishFunc) {
+	s.pinInputs(ctx, submissions)
 	var pinned []*submission
 	for _, entry := range submissions {
-		if entry.err = s.pinInputs(ctx, entry.submit); entry.err != nil {
+		if entry.err != nil {
 			finish([]*submission{entry})
 		} else {
 			pinned = append(pinned, entry)

@@ -46,7 +46,7 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
 		return nil, err
 	}
-	quota := cmp.Or(proto.CloneOf(policy.DefaultQuota), &ledgerpb.Quota{})
+	quota := addPolicyDefaults(policy).DefaultQuota
 	for _, dimension := range listDimensions(quota) {
 		// The default quota applies on each shard.
 		*dimension = min(*dimension, maxAmount/int64(len(accounts))) * int64(len(accounts))

@@ -36,6 +36,7 @@ var (
 	}
 )
 
+// tokenService continues in token_keys.go.
 type tokenService struct {
 	umbrav1.UnimplementedTokenServiceServer
 	*Server

@@ -23,7 +23,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Policy holds the operator's settings. A zero value selects the default.
+// Policy holds the operator's settings. A zero value selects the default, which a response shows in its place.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A task that requests more power needs approval. Default: no threshold.

@@ -1,0 +1,31 @@
+// Package server is the `umbra server` process: it hosts replicas, and serves
+// the API on top of a [router.Router].
+//
+// A call passes the interceptor, which admits its caller. Its handler validates
+// the request with package convert, picks shards from the cached directory, and
+// runs commands and queries through the router. The files, by layer:
+//
+// The process
+//   - server.go starts and stops it; peers.go dials the other servers.
+//   - health.go, metrics.go and pages.go serve readiness, metrics and HTTP pages.
+//   - restore.go and recovery.go run on a stopped server.
+//
+// Admission of a call
+//   - interceptor.go applies access.go (who may call what) and tenant_limits.go.
+//
+// Reaching the shards
+//   - ledger.go runs commands and queries; paging.go merges the shards' pages.
+//   - routing.go selects a task's shard; slots.go moves home slots.
+//   - directory.go keeps this server's copy of the cluster directory current.
+//
+// The tenants' API
+//   - Tasks: tasks.go, submit.go, watch.go and codec.go.
+//   - Data, which holders.go relays from cells: artifacts.go, inputs.go, outputs.go and logs.go.
+//
+// The operators' API
+//   - Fleet: fleet.go, platforms.go and telemetry.go.
+//   - Policy and quotas: policy.go, tenants.go and escrow.go.
+//   - Credentials: tokens.go, token_keys.go, enrollment.go and rotation.go.
+//   - Servers and shards: cluster.go, backup.go, control.go (calls among
+//     servers) and replicas.go (which makes Raft follow the directory).
+package server
