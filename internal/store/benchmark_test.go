@@ -1,15 +1,16 @@
 package store
 
 import (
+	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -35,20 +36,22 @@ func makeTask(random *rand.Rand, id uint64, key RequestKey, now int64) *ledgerpb
 }
 
 // BenchmarkStore measures the CPU time of a task's lookup, creation and finish
-// 200,000 tasks later, flushes and compactions included. One iteration is 100
-// tasks; -benchtime 30000x reaches a steady state.
+// about 2 s later, flushes and compactions included. One iteration is 100 tasks
+// and at least 1 ms; -benchtime 40000x reaches a steady state.
 func BenchmarkStore(b *testing.B) {
-	const tasksPerEntry, liveCount = 100, 200_000
+	const tasksPerEntry = 100
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	f := openFixture(b, Config{FS: vfs.Default, Directory: b.TempDir()})
 	random := rand.New(rand.NewPCG(1, 1))
 	tenants := rand.NewZipf(random, 1.01, 1, 2999)
-	live := make([]*ledgerpb.Task, liveCount)
+	exits, startTime := map[int][]*ledgerpb.Task{}, time.Now()
 	var sequence uint64
 	var lookupTime time.Duration
 	processStart, threadStart := readCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID), readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	for entryIndex := 0; b.Loop(); entryIndex++ {
+		time.Sleep(time.Until(startTime.Add(time.Duration(entryIndex) * time.Millisecond)))
 		now := 1_800_000_000_000 + int64(entryIndex)
 		commit, batch := Commit{Position: consensus.Position{Index: uint64(entryIndex + 2), Term: 1}}, &storepb.Batch{}
 		addTask := func(old, task *ledgerpb.Task) {
@@ -60,19 +63,21 @@ func BenchmarkStore(b *testing.B) {
 		keys := make([]RequestKey, tasksPerEntry)
 		for index := range keys {
 			keys[index] = RequestKey{"tenant-" + strconv.FormatUint(tenants.Uint64(), 10), strconv.FormatUint(random.Uint64(), 36)}
-			slot := &live[(entryIndex*tasksPerEntry+index*2003)%liveCount]
-			if old := *slot; old != nil {
-				finished := proto.CloneOf(old)
-				finished.Status, finished.Reservation, finished.FinishedAt = succeeded, nil, now
-				addTask(old, finished)
-			}
-			*slot = makeTask(random, sequence+1, keys[index], now)
-			addTask(nil, *slot)
+			task := makeTask(random, sequence+1, keys[index], now)
+			addTask(nil, task)
+			exitIndex := entryIndex + 1 + int(1765*math.Exp(random.NormFloat64()/2))
+			exits[exitIndex] = append(exits[exitIndex], task)
 		}
+		for _, old := range exits[entryIndex] {
+			finished := makeTask(random, old.Id, RequestKey{old.Tenant, old.RequestId}, old.SubmittedAt)
+			finished.Status, finished.Revision, finished.Reservation, finished.FinishedAt = succeeded, 2, nil, now
+			addTask(old, finished)
+		}
+		delete(exits, entryIndex)
 		lookupTime -= readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		must(f.FindFinishedTasks(keys))
 		lookupTime += readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
-		commit.Data = must(proto.Marshal(batch))
+		commit.Data = must(batch.MarshalVT())
 		f.Append(commit)
 		if sequence > 8*writeTransactions {
 			if err := f.waitFor(b.Context(), &f.written, sequence-8*writeTransactions); err != nil {

@@ -59,7 +59,7 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, now int64) {
 		lists[len(lists)-1] = protowire.AppendBytes(lists[len(lists)-1], key)
 		e.newKeyCount++
 	}
-	addKey(makeRequestKey(task.Tenant, task.RequestId, task.Id))
+	addKey(appendRequestKey(make([]byte, 0, usualKeyBytes), task))
 	addKey(makeNumberKey(tableFinishedTasks, task.Id))
 	if task.Decision.GetVersion() > 1 {
 		addKey(makeNumberKey(tableDecisions, task.Id))
@@ -95,7 +95,7 @@ func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime in
 	for lists.First(); lists.Valid() && len(rows.rows) < rowLimit; lists.Next() {
 		e.cursor = bytes.Clone(lists.Key())
 		rows.delete(e.cursor)
-		if err := deleteListedKeys(db, rows, bytes.Clone(lists.Value())); err != nil {
+		if err := deleteListedKeys(db, rows, lists.Value()); err != nil {
 			return fmt.Errorf("expiry row %x: %w", e.cursor, err)
 		}
 	}
@@ -119,7 +119,7 @@ func deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte) (err error) {
 		}
 		decisions.SetBounds(key, makeUpperBound(key))
 		for decisions.First(); decisions.Valid(); decisions.Next() {
-			rows.delete(bytes.Clone(decisions.Key()))
+			rows.delete(decisions.Key())
 		}
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // The first byte of a key selects its table. A number is 8 bytes, big-endian;
@@ -28,11 +30,15 @@ const (
 	tableExpiry        = 'x' // time, sequence, part -> the keys to delete one retention after time
 )
 
-const numberBytes = 8
+const (
+	numberBytes = 8
+	// usualKeyBytes is the capacity of a key's buffer on the stack.
+	usualKeyBytes = 128
+)
 
 // makeNumberKey returns the key of a table's row, or a prefix of it.
 func makeNumberKey(table byte, numbers ...uint64) []byte {
-	key := append(make([]byte, 0, 1+numberBytes*len(numbers)), table)
+	key := append(make([]byte, 0, 1+3*numberBytes), table)
 	for _, number := range numbers {
 		key = binary.BigEndian.AppendUint64(key, number)
 	}
@@ -41,11 +47,7 @@ func makeNumberKey(table byte, numbers ...uint64) []byte {
 
 // makeNameKey returns the key of a table's row, or a prefix of it.
 func makeNameKey(table byte, names ...string) []byte {
-	size := 1 + numberBytes
-	for _, name := range names {
-		size += len(name) + 1
-	}
-	key := append(make([]byte, 0, size), table)
+	key := append(make([]byte, 0, usualKeyBytes), table)
 	for _, name := range names {
 		key = appendName(key, name)
 	}
@@ -62,10 +64,15 @@ func appendName(key []byte, name string) []byte {
 	return append(key, 0)
 }
 
-// makeRequestKey includes the task's id, so that the expiry of a task, which
+// appendRequestPrefix appends a request key without its task id.
+func appendRequestPrefix(key []byte, tenant, requestID string) []byte {
+	return appendName(appendName(append(key, tableRequests), tenant), requestID)
+}
+
+// appendRequestKey includes the task's id, so that the expiry of a task, which
 // each replica does at its own time, cannot delete a later use of its request ID.
-func makeRequestKey(tenant, requestID string, taskID uint64) []byte {
-	return binary.BigEndian.AppendUint64(makeNameKey(tableRequests, tenant, requestID), taskID)
+func appendRequestKey(key []byte, task *ledgerpb.Task) []byte {
+	return binary.BigEndian.AppendUint64(appendRequestPrefix(key, task.Tenant, task.RequestId), task.Id)
 }
 
 // parseLastNumber returns the number with which key ends.

@@ -79,6 +79,16 @@ func (s *Store) ListDecisions(task *ledgerpb.Task) ([]*ledgerpb.Decision, error)
 
 // visitTaskIDs calls visit with the newest task id of each key that has one.
 func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64) error) (err error) {
+	var candidates []int
+	filter, buffer := s.filter.Load(), make([]byte, 0, usualKeyBytes)
+	for index, key := range keys {
+		if key != (RequestKey{}) && filter.mayContain(appendRequestPrefix(buffer, key.Tenant, key.RequestID)) {
+			candidates = append(candidates, index)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
 	if err := s.acquire(); err != nil {
 		return err
 	}
@@ -91,11 +101,8 @@ func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64)
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var prefix []byte
-	for index, key := range keys {
-		if key == (RequestKey{}) {
-			continue
-		}
-		prefix = appendName(appendName(append(prefix[:0], tableRequests), key.Tenant), key.RequestID)
+	for _, index := range candidates {
+		prefix = appendRequestPrefix(prefix[:0], keys[index].Tenant, keys[index].RequestID)
 		var id uint64
 		for iterator.SeekPrefixGE(prefix); iterator.Valid(); iterator.Next() {
 			id = parseLastNumber(iterator.Key())
@@ -157,8 +164,13 @@ func (s *Store) readRecord(key []byte, record proto.Message) (found bool, err er
 	return err == nil, err
 }
 
-func (s *Store) decodeRecord(key, value []byte, record proto.Message) error {
-	if err := proto.Unmarshal(value, record); err != nil {
+func (s *Store) decodeRecord(key, value []byte, record proto.Message) (err error) {
+	if generated, ok := record.(interface{ UnmarshalVT([]byte) error }); ok {
+		err = generated.UnmarshalVT(value)
+	} else {
+		err = proto.Unmarshal(value, record)
+	}
+	if err != nil {
 		return s.reportCorruption(fmt.Errorf("row %x: %w", key, err))
 	}
 	return nil

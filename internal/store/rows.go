@@ -1,78 +1,12 @@
 package store
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
-
-// rowBuffer collects the rows of one write. It sorts them, because Pebble's
-// memtable inserts ascending keys without searching, and keeps only the last
-// version of each.
-type rowBuffer struct {
-	rows []row
-	err  error
-}
-
-type row struct {
-	key, value []byte
-	order      int32
-	isDeleted  bool
-}
-
-func (b *rowBuffer) put(key, value []byte) {
-	b.rows = append(b.rows, row{key: key, value: value, order: int32(len(b.rows))})
-}
-
-func (b *rowBuffer) delete(key []byte) {
-	b.rows = append(b.rows, row{key: key, order: int32(len(b.rows)), isDeleted: true})
-}
-
-func (b *rowBuffer) putRecord(key []byte, record proto.Message) {
-	value, err := proto.Marshal(record)
-	b.err = cmp.Or(b.err, err)
-	b.put(key, value)
-}
-
-// replaceRecord puts record, or deletes the row if record is a nil pointer.
-func (b *rowBuffer) replaceRecord(key []byte, record proto.Message) {
-	if record.ProtoReflect().IsValid() {
-		b.putRecord(key, record)
-	} else {
-		b.delete(key)
-	}
-}
-
-// moveTo adds the rows to batch, and empties the buffer.
-func (b *rowBuffer) moveTo(batch *pebble.Batch) error {
-	slices.SortFunc(b.rows, func(x, y row) int {
-		if order := bytes.Compare(x.key, y.key); order != 0 {
-			return order
-		}
-		return cmp.Compare(x.order, y.order)
-	})
-	err := b.err
-	for index, row := range b.rows {
-		switch {
-		case index+1 < len(b.rows) && bytes.Equal(row.key, b.rows[index+1].key):
-		case row.isDeleted:
-			err = cmp.Or(err, batch.Delete(row.key, nil))
-		default:
-			err = cmp.Or(err, batch.Set(row.key, row.value, nil))
-		}
-	}
-	clear(b.rows)
-	b.rows = b.rows[:0]
-	return err
-}
 
 func (w *writer) addCommit(commit Commit) {
 	w.progress.Index, w.progress.Term = commit.Position.Index, commit.Position.Term
@@ -92,7 +26,10 @@ func (w *writer) addCommit(commit Commit) {
 
 func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64) {
 	if old == nil {
-		w.rows.put(makeRequestKey(task.Tenant, task.RequestId, task.Id), nil)
+		key := appendRequestKey(make([]byte, 0, usualKeyBytes), task)
+		w.rows.put(key, nil)
+		w.filter.add(key)
+		w.nextFilter.add(key)
 	} else if superseded := old.Decision; superseded.GetVersion() != task.Decision.GetVersion() {
 		w.rows.putRecord(makeNumberKey(tableDecisions, task.Id, superseded.GetVersion()), superseded)
 	}

@@ -186,6 +186,7 @@ func (s *Store) InstallSnapshot(position consensus.Position) error {
 	if err := s.db.Flush(); err != nil {
 		return err
 	}
+	s.filter.Store(nil)
 	allKeys := pebble.KeyRange{Start: []byte{0}, End: []byte{0xff}}
 	if _, err := s.db.IngestAndExcise(context.Background(), staged.tables, nil, nil, allKeys); err != nil {
 		return fmt.Errorf("install snapshot at index=%d: %w", position.Index, err)

@@ -94,7 +94,9 @@ type Store struct {
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
-	staged       atomic.Pointer[stagedSnapshot]
+	// filter is the writer's, for readers.
+	filter atomic.Pointer[requestFilter]
+	staged atomic.Pointer[stagedSnapshot]
 }
 
 // Open opens or creates a store. It renames a damaged one to Directory +

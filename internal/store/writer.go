@@ -31,6 +31,10 @@ type writer struct {
 	usage    usageTable
 	expiry   expiryTable
 
+	// filter is nil until the first scan has ended, and nextFilter except during a scan.
+	filter, nextFilter *requestFilter
+	isRebuildingFilter bool
+
 	unflushedBytes int
 	lastFlushTime  time.Time
 	// flushDone is nil unless the flush that covers flushIndex is in progress.
@@ -107,6 +111,7 @@ func (s *Store) writeAndFlush() error {
 	if err := s.writePending(); err != nil {
 		return err
 	}
+	s.maintainFilter()
 	w := s.writer
 	select {
 	case <-w.flushDone:
