@@ -14,6 +14,7 @@ plugins:
       - umbra.v1.SubmitTasksRequest
       - umbra.v1.SubmitTasksResponse
       - umbra.v1.SubmitTaskResponse
+      - umbra.v1.WatchTasksResponse
       - umbra.agent.SessionRequest
       - umbra.agent.SessionResponse
       - umbra.shard.ForwardRequest

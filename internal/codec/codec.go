@@ -46,7 +46,8 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 // that code checks neither that strings are UTF-8 nor how deeply messages nest.
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	switch value.(type) {
-	case *umbrav1.SubmitTaskResponse, *umbrav1.SubmitTasksResponse, *agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
+	case *umbrav1.SubmitTaskResponse, *umbrav1.SubmitTasksResponse, *umbrav1.WatchTasksResponse,
+		*agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
 		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 		defer buffer.Free()
 		return value.(generatedMessage).UnmarshalVT(buffer.ReadOnlyData())

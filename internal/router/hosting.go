@@ -37,6 +37,7 @@ func (r *Router) openReplica(route *route, config shard.Config) error {
 	route.replicaConfig = &config
 	route.replica.Store(replica)
 	go r.superviseReplica(route, replica)
+	go r.maintainLinks(config.ID, replica.Stopped())
 	return nil
 }
 

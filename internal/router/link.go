@@ -15,6 +15,8 @@ const (
 	// linkTimeout is the silence after which a link counts as broken. It is how
 	// a server that does not host a shard notices that the leader is cut off.
 	linkTimeout = 700 * time.Millisecond
+	// linkRepairInterval is how soon a broken link to a possible leader is replaced.
+	linkRepairInterval = 500 * time.Millisecond
 )
 
 // linkKey separates reads from commands, so that a large result delays no decision.
@@ -54,6 +56,23 @@ func (r *Router) getLink(key linkKey) *link {
 			return l
 		}
 		cancel()
+	}
+}
+
+// maintainLinks keeps a link for commands open to every other server that hosts the
+// shard, until stopped is closed. The first call to a new leader then waits for no handshake.
+func (r *Router) maintainLinks(shardID uint32, stopped <-chan struct{}) {
+	for {
+		for _, serverName := range r.config.ListReplicas(shardID) {
+			if serverName != r.config.Name {
+				r.getLink(linkKey{serverName: serverName})
+			}
+		}
+		select {
+		case <-stopped:
+			return
+		case <-time.After(linkRepairInterval):
+		}
 	}
 }
 

@@ -11,7 +11,8 @@ import (
 )
 
 // publicationsPerCommand bounds the time for which one command holds a shard's planner.
-const publicationsPerCommand = 64
+// A cut of full cells takes 0.25 ms each, and its first cells commit while the rest are planned.
+const publicationsPerCommand = 8
 
 type telemetryService struct {
 	umbrav1.UnimplementedTelemetryServiceServer
