@@ -1,4 +1,4 @@
-# docs/runbooks.md has a section for each alert.
+# docs/monitoring.md has a section for each alert.
 groups:
   - name: umbra
     rules:
@@ -8,79 +8,79 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Shard {{ $labels.shard }} has no quorum."
-          runbook: docs/runbooks.md#umbrashardunavailable
+          runbook: docs/monitoring.md#umbrashardunavailable
       - alert: UmbraServerDown
         expr: up{job="umbra-server"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
-          runbook: docs/runbooks.md#umbraserverdown
+          runbook: docs/monitoring.md#umbraserverdown
       - alert: UmbraReplicaInactive
         expr: umbra_replica_active == 0
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.replica }} does not count toward the quorum of shard {{ $labels.shard }}."
-          runbook: docs/runbooks.md#umbrareplicainactive
+          runbook: docs/monitoring.md#umbrareplicainactive
       - alert: UmbraReplicaDiskFailing
         expr: umbra_replica_disk_healthy == 0
         for: 1m
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.replica }} is full or stalls."
-          runbook: docs/runbooks.md#umbrareplicadiskfailing
+          runbook: docs/monitoring.md#umbrareplicadiskfailing
       - alert: UmbraReplicaClockWrong
         expr: umbra_replica_clock_trusted == 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The clock of {{ $labels.replica }} disagrees with the majority."
-          runbook: docs/runbooks.md#umbrareplicaclockwrong
+          runbook: docs/monitoring.md#umbrareplicaclockwrong
       - alert: UmbraPlannerErrors
         expr: increase(umbra_shard_planner_errors_total[10m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The ledger of shard {{ $labels.shard }} refused a transaction of its planner."
-          runbook: docs/runbooks.md#umbraplannererrors
+          runbook: docs/monitoring.md#umbraplannererrors
       - alert: UmbraSubmissionsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask"}[5m]))) > 0.05
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The p99 of SubmitTask exceeds 50 ms."
-          runbook: docs/runbooks.md#umbrasubmissionsslow
+          runbook: docs/monitoring.md#umbrasubmissionsslow
       - alert: UmbraOverloaded
         expr: sum by (shard) (rate(umbra_shard_overload_refusals_total[5m])) > 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} refuses requests as overload."
-          runbook: docs/runbooks.md#umbraoverloaded
+          runbook: docs/monitoring.md#umbraoverloaded
       - alert: UmbraCellsSilent
         expr: sum(umbra_fleet_cells{state=~"lost|unreachable"}) > 0
         for: 20m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} cells have no connected agent."
-          runbook: docs/runbooks.md#umbracellssilent
+          runbook: docs/monitoring.md#umbracellssilent
       - alert: UmbraTelemetryStale
         expr: sum(umbra_fleet_stale_telemetry_cells) > 0
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} cells run on fallback limits."
-          runbook: docs/runbooks.md#umbratelemetrystale
+          runbook: docs/monitoring.md#umbratelemetrystale
       - alert: UmbraSafetyShareUnmet
         expr: sum(umbra_fleet_safety_alarm_cells) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} cells have a limit below their safety share."
-          runbook: docs/runbooks.md#umbrasafetyshareunmet
+          runbook: docs/monitoring.md#umbrasafetyshareunmet
       - alert: UmbraCertificateExpiring
         expr: umbra_server_certificate_expiry_timestamp_seconds - time() < 7 * 86400
         for: 1h
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within a week."
-          runbook: docs/runbooks.md#umbracertificateexpiring
+          runbook: docs/monitoring.md#umbracertificateexpiring

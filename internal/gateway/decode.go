@@ -5,14 +5,19 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 // Two bytes can encode an empty message that takes a hundred in memory, so
@@ -43,19 +48,60 @@ func interceptBeforeDecoding(description grpc.ServiceDesc, interceptor grpc.Unar
 	return &description
 }
 
-// boundedGRPCCodec refuses a request with too many fields.
+// decodeTarget carries a decoding error past grpc-go, which would answer it with codes.Internal.
+type decodeTarget struct {
+	message any
+	err     error
+}
+
+// receiveRequest decodes message with a function that uses boundedGRPCCodec.
+func receiveRequest(receive func(any) error, message any) error {
+	target := &decodeTarget{message: message}
+	if err := receive(target); err != nil || target.err == nil {
+		return err
+	}
+	return status.Error(codes.InvalidArgument, target.err.Error())
+}
+
+// decodeIntoTargets returns description with handlers that call receiveRequest.
+func decodeIntoTargets(description grpc.ServiceDesc) *grpc.ServiceDesc {
+	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
+	for index, method := range description.Methods {
+		description.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(implementation, ctx, func(message any) error { return receiveRequest(decode, message) }, nil)
+		}
+	}
+	for index, method := range description.Streams {
+		description.Streams[index].Handler = func(implementation any, stream grpc.ServerStream) error {
+			return method.Handler(implementation, targetStream{stream})
+		}
+	}
+	return &description
+}
+
+type targetStream struct{ grpc.ServerStream }
+
+func (s targetStream) RecvMsg(message any) error {
+	return receiveRequest(s.ServerStream.RecvMsg, message)
+}
+
+// boundedGRPCCodec decodes into a decodeTarget, and refuses a request with too many fields.
 type boundedGRPCCodec struct{ encoding.CodecV2 }
 
-func (c boundedGRPCCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	if data.Len() > maxUncountedBytes {
-		contiguous := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer contiguous.Free()
-		if countBinaryFields(contiguous.ReadOnlyData(), message) > maxRequestFields {
-			return errTooManyFields
-		}
-		data = mem.BufferSlice{contiguous}
+func (c boundedGRPCCodec) Unmarshal(data mem.BufferSlice, destination any) error {
+	target := destination.(*decodeTarget)
+	if needsCount(data.Len(), target.message) && countBinaryFields(data.Materialize(), target.message) > maxRequestFields {
+		target.err = errTooManyFields
+	} else {
+		target.err = c.CodecV2.Unmarshal(data, target.message)
 	}
-	return c.CodecV2.Unmarshal(data, message)
+	return nil
+}
+
+// needsCount exempts telemetry, which only the operator's own nodes and tokens send, and which may carry a cut.
+func needsCount(byteCount int, message any) bool {
+	_, isTelemetry := message.(*umbrav1.PublishTelemetryRequest)
+	return byteCount > maxUncountedBytes && !isTelemetry
 }
 
 // boundedConnectCodec refuses a request with too many fields.
@@ -69,7 +115,7 @@ func (c boundedConnectCodec) UnmarshalRead(ctx context.Context, source io.Reader
 	if err != nil {
 		return err
 	}
-	if len(data) > maxUncountedBytes && c.countFields(data, message) > maxRequestFields {
+	if needsCount(len(data), message) && c.countFields(data, message) > maxRequestFields {
 		return errTooManyFields
 	}
 	return c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message)

@@ -36,7 +36,9 @@ func TestEveryCodecRefusesOnlyRequestsWithTooManyFields(t *testing.T) {
 		}
 		for protocol, decode := range map[string]func(any) error{
 			"gRPC": func(message any) error {
-				return boundedGRPCCodec{encoding.GetCodecV2("proto")}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(binary)}, message)
+				target := &decodeTarget{message: message}
+				err := boundedGRPCCodec{encoding.GetCodecV2("proto")}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(binary)}, target)
+				return errors.Join(err, target.err)
 			},
 			"Connect": func(message any) error {
 				return boundedConnectCodec{connectproto.NewBinaryCodec(), countBinaryFields}.UnmarshalRead(t.Context(), bytes.NewReader(binary), message)

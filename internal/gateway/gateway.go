@@ -117,7 +117,7 @@ func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, kee
 // RegisterService serves implementation as gRPC and as Connect.
 func (g *Gateway) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	description = interceptBeforeDecoding(*description, g.config.UnaryInterceptor)
-	g.clientServer.RegisterService(description, implementation)
+	g.clientServer.RegisterService(decodeIntoTargets(*description), implementation)
 	g.nodeServer.RegisterService(description, implementation)
 	g.registerConnectService(description, implementation)
 }

@@ -19,7 +19,7 @@
 //   - directory.go keeps this server's copy of the cluster directory current.
 //
 // The tenants' API
-//   - Tasks: tasks.go, submit.go, watch.go and codec.go.
+//   - Tasks: tasks.go, submit.go and watch.go.
 //   - Data, which holders.go relays from cells: artifacts.go, inputs.go, outputs.go and logs.go.
 //
 // The operators' API

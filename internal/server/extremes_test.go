@@ -22,6 +22,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
 var extremeRoundCount = flag.Int("extremes.rounds", 600, "number of requests of TestExtremeRequestsGetAnAnswer")
@@ -129,4 +130,18 @@ func TestExtremeRequestsGetAnAnswer(t *testing.T) {
 	if codeCounts[codes.OK] == 0 || codeCounts[codes.InvalidArgument] == 0 {
 		t.Errorf("codes = %v, expected both accepted and refused requests", codeCounts)
 	}
+}
+
+func TestUndecodableGRPCRequestIsAnInvalidArgument(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	batch := &umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{Spec: &umbrav1.TaskSpec{Cells: make([]string, 1<<20)}}}}
+	requireCode(t, codes.InvalidArgument, getError(c.tenant.Tasks.SubmitTaskBatch(ctx, batch)))
+	stream := requireValue(c.tenant.Tasks.SubmitTasks(ctx))
+	requireCode(t, codes.OK, stream.Send(batch))
+	requireCode(t, codes.InvalidArgument, getError(stream.Recv()))
+
+	truncated := &emptypb.Empty{}
+	truncated.ProtoReflect().SetUnknown([]byte("\x0a\x05a"))
+	requireCode(t, codes.InvalidArgument, c.tenant.Invoke(ctx, umbrav1.TaskService_GetTask_FullMethodName, truncated, &emptypb.Empty{}))
 }

@@ -27,8 +27,9 @@ func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
 	c.publishCells("p0")
 	requireValue(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(t.Context(), "job", newTestSpec(1))))
+	_, runbooks, _ := strings.Cut(string(requireValue(os.ReadFile("../../docs/monitoring.md"))), "\n## Alerts\n")
 	exposition := c.newCaller("monitor").readMetrics(t.Context())
-	rules, runbooks := string(requireValue(os.ReadFile("../../deploy/alerts.yml"))), string(requireValue(os.ReadFile("../../docs/runbooks.md")))
+	rules := string(requireValue(os.ReadFile("../../deploy/alerts.yml")))
 
 	expectedSamples := []string{`umbra_api_submissions_total{outcome="rejected"} 1`, `umbra_fleet_cells{shard="0",state="lost"} 2`}
 	for _, sample := range append(expectedSamples, regexp.MustCompile(`umbra_\w+`).FindAllString(rules+runbooks, -1)...) {

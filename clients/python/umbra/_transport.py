@@ -35,7 +35,9 @@ class UmbraError(Exception):
     @property
     def is_retryable(self) -> bool:
         """Whether the cluster was unreachable or overloaded. The call may have taken effect, and is safe to repeat."""
-        return self.code in ("unavailable", "resource_exhausted", "deadline_exceeded")
+        # Connect reports an oversized message with the code of overload.
+        is_overload = self.code == "resource_exhausted" and "larger than configured max" not in self.message
+        return is_overload or self.code in ("unavailable", "deadline_exceeded")
 
 
 class Server:
