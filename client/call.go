@@ -37,7 +37,10 @@ const (
 // its load. A silent server may be slow rather than gone, so its attempt stays
 // alive while another server gets the call too, and the first answer wins.
 type unaryCall struct {
-	pool     *endpointPool
+	client *Client
+	pool   *endpointPool
+	// route, if not nil, takes the first attempt.
+	route    *route
 	method   string
 	request  any
 	response proto.Message
@@ -69,7 +72,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	defer cancelTimeout()
 	ctx, cancelAttempts := context.WithCancel(ctx)
 	call := &unaryCall{
-		pool: c.pool, method: method, request: request, response: response.(proto.Message),
+		client: c, pool: c.pool, route: c.findRequestRoute(request), method: method, request: request, response: response.(proto.Message),
 		options:        append([]grpc.CallOption{c.token}, options...),
 		finished:       make(chan *attempt),
 		silenceTimeout: selectSilenceTimeout(method, request),
@@ -99,7 +102,9 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 				return nil, u.explainInterruption(ended.err)
 			}
 			if !IsRetryable(ended.err) {
-				u.pool.recordAnswer(ended.server, ended.trailer)
+				if u.pool.recordAnswer(ended.server, ended.trailer); len(ended.trailer[ForwardedTrailer]) > 0 {
+					u.client.refreshRoutes()
+				}
 				return ended.response, ended.err
 			}
 			u.scheduleRetry(ended)
@@ -116,6 +121,9 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 // startAttempt does nothing if every server has an attempt in progress.
 func (u *unaryCall) startAttempt(ctx context.Context) {
 	started := &attempt{server: u.pool.selectEndpoint(u.busyServers), response: u.response}
+	if u.route != nil && u.failureCount+len(u.busyServers) == 0 {
+		started.server = u.route.server
+	}
 	if started.server == nil {
 		return
 	}
@@ -148,7 +156,7 @@ func (u *unaryCall) checkSilence() bool {
 		u.timer.Reset(u.silenceTimeout - silence)
 		return false
 	}
-	u.pool.recordFailure(u.awaited)
+	u.client.recordRouteFailure(u.route, u.awaited)
 	// Doubling keeps a stall of the whole cluster from multiplying its load by the number of servers.
 	u.silenceTimeout *= 2
 	return true
@@ -159,7 +167,7 @@ func (u *unaryCall) scheduleRetry(failed *attempt) {
 	u.failureCount++
 	if status.Code(failed.err) != codes.Unavailable {
 		u.pool.recordAnswer(failed.server, nil)
-	} else if u.pool.recordFailure(failed.server); u.failureCount%(len(u.pool.endpoints)-len(u.busyServers)) != 0 {
+	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%(len(u.pool.endpoints)-len(u.busyServers)) != 0 {
 		u.timer.Reset(0)
 		return
 	}

@@ -7,7 +7,8 @@
 //
 // Every unary call fails over among the servers and is retried while that is
 // safe. Errors are gRPC statuses. Reads are linearizable, and watches resume
-// from a cursor, so a caller never sees a task's versions out of order.
+// from a cursor, so a caller never sees a task's versions out of order. With
+// several shards, a call that names a task goes to the leader of its home shard.
 package client
 
 import (
@@ -54,6 +55,7 @@ type Client struct {
 
 	pool         *endpointPool
 	token        grpc.CallOption
+	tokenRoutes  *tokenRoutes
 	retryTimeout time.Duration
 }
 
@@ -92,7 +94,7 @@ func (c *Config) LoadTLS() (*tls.Config, error) {
 
 // WithToken returns a client that uses token and shares c's connections. It is cheap.
 func (c *Client) WithToken(token string) *Client {
-	derived := &Client{pool: c.pool, token: NewTokenOption(token), retryTimeout: c.retryTimeout}
+	derived := &Client{pool: c.pool, token: NewTokenOption(token), tokenRoutes: &tokenRoutes{}, retryTimeout: c.retryTimeout}
 	derived.Tasks = umbrav1.NewTaskServiceClient(derived)
 	derived.Fleet = umbrav1.NewFleetServiceClient(derived)
 	derived.Telemetry = umbrav1.NewTelemetryServiceClient(derived)

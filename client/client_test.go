@@ -38,11 +38,7 @@ func (s *fakeServer) GetTask(ctx context.Context, _ *umbrav1.GetTaskRequest) (*u
 	return &umbrav1.GetTaskResponse{Task: task}, err
 }
 
-func (s *fakeServer) SubmitTasks(stream umbrav1.TaskService_SubmitTasksServer) error {
-	batch, err := stream.Recv()
-	if err != nil {
-		return err
-	}
+func (s *fakeServer) SubmitTaskBatch(_ context.Context, batch *umbrav1.SubmitTasksRequest) (*umbrav1.SubmitTasksResponse, error) {
 	response := &umbrav1.SubmitTasksResponse{}
 	for _, request := range batch.Requests {
 		result := &umbrav1.SubmitResult{ErrorCode: uint32(status.Code(s.submitTask(request)))}
@@ -51,7 +47,7 @@ func (s *fakeServer) SubmitTasks(stream umbrav1.TaskService_SubmitTasksServer) e
 		}
 		response.Results = append(response.Results, result)
 	}
-	return stream.Send(response)
+	return response, nil
 }
 
 func (s *fakeServer) WatchTasks(request *umbrav1.WatchTasksRequest, stream umbrav1.TaskService_WatchTasksServer) error {

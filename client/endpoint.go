@@ -37,10 +37,12 @@ type endpoint struct {
 }
 
 // endpointPool keeps a connection to every server, so that a failover needs no
-// handshake, and sends all calls to one of them until it fails.
+// handshake, and sends the calls that have no route to one of them until it fails.
 type endpointPool struct {
 	endpoints []*endpoint
 	preferred atomic.Pointer[endpoint]
+	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
+	routes atomic.Pointer[routeTable]
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 }

@@ -72,12 +72,17 @@ func (c *Client) applyRetryTimeout(ctx context.Context) (context.Context, contex
 	return context.WithTimeout(ctx, c.retryTimeout)
 }
 
-// backoffSequence yields delays with full jitter under a doubling bound. The zero value is valid.
-type backoffSequence struct{ bound time.Duration }
+// drawBackoff returns the delay before a retry, counted from 1: full jitter under a doubling bound.
+func drawBackoff(retryNumber int) time.Duration {
+	return rand.N(min(initialBackoff<<min(retryNumber-1, 16), maxBackoff))
+}
+
+// backoffSequence yields the delays of one call's retries. The zero value is valid.
+type backoffSequence struct{ retryCount int }
 
 func (b *backoffSequence) drawDelay() time.Duration {
-	b.bound = min(max(2*b.bound, initialBackoff), maxBackoff)
-	return rand.N(b.bound)
+	b.retryCount++
+	return drawBackoff(b.retryCount)
 }
 
 // wait sleeps for the next delay. Its error is the gRPC status of ctx's end.

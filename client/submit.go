@@ -24,21 +24,35 @@ func (c *Client) Submit(ctx context.Context, requestID string, spec *umbrav1.Tas
 	return response.GetTask(), err
 }
 
-// SubmitResult is the answer to one request of SubmitMany: a task without its spec, or an error.
+// SubmitResult is the answer to one request of SubmitMany or a SubmitStream: a task without its spec, or an error.
 type SubmitResult struct {
 	Task *umbrav1.Task
 	Err  error
 }
 
-// SubmitMany submits requests in concurrent batches, and returns one result for
+// SubmitMany submits requests in concurrent batches for each shard, and returns one result for
 // each, in order. It retries as Submit does. If a whole batch fails, it stops
 // and returns that error, which is also the result of each request without an answer.
 func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) ([]SubmitResult, error) {
 	results := make([]SubmitResult, len(requests))
+	if len(requests) > maxBatchRequests {
+		c.fetchRoutes(ctx)
+	}
+	indexesByShard := map[uint32][]int{}
+	for index, request := range requests {
+		shard := c.findShard(request)
+		indexesByShard[shard] = append(indexesByShard[shard], index)
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxBatchesInFlight)
-	for indexes := range splitIntoBatches(requests) {
-		group.Go(func() error { return c.submitBatch(ctx, requests, indexes, results) })
+	for _, shardIndexes := range indexesByShard {
+		group.Go(func() error {
+			batches, ctx := errgroup.WithContext(ctx)
+			batches.SetLimit(maxBatchesInFlight)
+			for indexes := range splitIntoBatches(requests, shardIndexes) {
+				batches.Go(func() error { return c.submitBatch(ctx, requests, indexes, results) })
+			}
+			return batches.Wait()
+		})
 	}
 	err := group.Wait()
 	for index, result := range results {
@@ -49,22 +63,27 @@ func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskR
 	return results, err
 }
 
-// splitIntoBatches yields the indexes of the requests in each batch.
-func splitIntoBatches(requests []*umbrav1.SubmitTaskRequest) iter.Seq[[]int] {
+// splitIntoBatches yields the part of indexes that each batch has.
+func splitIntoBatches(requests []*umbrav1.SubmitTaskRequest, indexes []int) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
-		var indexes []int
-		batchBytes := 0
-		for index, request := range requests {
-			indexes = append(indexes, index)
-			batchBytes += proto.Size(request)
-			if len(indexes) == maxBatchRequests || batchBytes >= maxBatchBytes || index == len(requests)-1 {
-				if !yield(indexes) {
-					return
-				}
-				indexes, batchBytes = nil, 0
+		for len(indexes) > 0 {
+			count := 0
+			for batchBytes := 0; count < min(len(indexes), maxBatchRequests) && batchBytes < maxBatchBytes; count++ {
+				batchBytes += proto.Size(requests[indexes[count]])
 			}
+			if !yield(indexes[:count]) {
+				return
+			}
+			indexes = indexes[count:]
 		}
 	}
+}
+
+func convertResult(result *umbrav1.SubmitResult) SubmitResult {
+	if result.ErrorCode != 0 {
+		return SubmitResult{Err: status.Error(codes.Code(result.ErrorCode), result.ErrorMessage)}
+	}
+	return SubmitResult{Task: result.Task}
 }
 
 // submitBatch fills results at indexes, resending the requests whose result is retryable.
@@ -77,8 +96,7 @@ func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTask
 		for _, index := range indexes {
 			batch.Requests = append(batch.Requests, requests[index])
 		}
-		// A stream of one message each way is a unary call on the wire.
-		if err := c.Invoke(ctx, umbrav1.TaskService_SubmitTasks_FullMethodName, batch, response); err != nil {
+		if err := c.Invoke(ctx, umbrav1.TaskService_SubmitTaskBatch_FullMethodName, batch, response); err != nil {
 			return err
 		}
 		if len(response.Results) != len(indexes) {
@@ -86,9 +104,8 @@ func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTask
 		}
 		var retryIndexes []int
 		for position, result := range response.Results {
-			err := status.Error(codes.Code(result.ErrorCode), result.ErrorMessage)
-			results[indexes[position]] = SubmitResult{Task: result.Task, Err: err}
-			if IsRetryable(err) {
+			results[indexes[position]] = convertResult(result)
+			if IsRetryable(results[indexes[position]].Err) {
 				retryIndexes = append(retryIndexes, indexes[position])
 			}
 		}

@@ -65,7 +65,7 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.Var(newDurationValue(&options.Duration), "duration", "measured time at each rate")
 	flags.Var(newDurationValue(&options.Warmup), "warmup", "unmeasured time before it")
 	flags.StringVar((*string)(&options.Protocol), "protocol", string(bench.ProtocolStream), "stream, unary or json")
-	flags.IntVar(&options.ConnectionCount, "connections", 4, "number of streams or connections")
+	flags.IntVar(&options.ConnectionCount, "connections", 4, "number of clients, each with its own connections and a stream for each shard")
 	flags.Var(newDurationValue(&options.RetryDelay), "retry-delay", "wait before a refused streamed request is sent again")
 	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
 	flags.Var(newFractionValue(&options.PinnedShare), "pinned", "share of the tasks that name one platform")

@@ -30,7 +30,7 @@ type Options struct {
 	load.Phase
 	Rates    []float64
 	Protocol Protocol
-	// ConnectionCount is the number of streams, or of connections for unary calls.
+	// ConnectionCount is the number of clients, each with its own connections.
 	ConnectionCount int
 	// RetryDelay precedes the resending of a streamed request that was refused.
 	RetryDelay time.Duration

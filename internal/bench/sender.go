@@ -24,7 +24,7 @@ type Protocol string
 
 // The protocols.
 const (
-	// ProtocolStream is SubmitTasks over gRPC.
+	// ProtocolStream is SubmitTasks over gRPC, through the Go client, with a stream for each shard.
 	ProtocolStream Protocol = "stream"
 	// ProtocolUnary is SubmitTask over gRPC, through the Go client.
 	ProtocolUnary Protocol = "unary"
@@ -71,7 +71,7 @@ func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender,
 
 func (r *run) openProtocol(ctx context.Context, connection *client.Client, index int) (func([]submission, *load.Recorder), error) {
 	if r.Protocol == ProtocolStream {
-		return r.openStream(ctx, connection, index).send, nil
+		return r.openStream(ctx, connection), nil
 	}
 	submit := func(message *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
 		return connection.Tasks.SubmitTask(ctx, message)
@@ -94,6 +94,36 @@ func (r *run) openProtocol(ctx context.Context, connection *client.Client, index
 			}()
 		}
 	}, nil
+}
+
+// openStream returns a function that queues submissions on a client.SubmitStream.
+func (r *run) openStream(ctx context.Context, connection *client.Client) func([]submission, *load.Recorder) {
+	stream := connection.OpenSubmitStream(ctx, client.StreamOptions{RetryDelay: r.RetryDelay, OnResults: func(results []*client.Submission) {
+		answers, retryCount := make([]load.Answer, len(results)), 0
+		for index, result := range results {
+			answers[index] = r.makeAnswer(result.Tag.(*streamedSubmission).submission, result.Task, result.Err)
+			retryCount += result.RetryCount
+		}
+		recorder := results[0].Tag.(*streamedSubmission).recorder
+		if retryCount > 0 {
+			recorder.RecordRetries(retryCount)
+		}
+		recorder.RecordAnswers(answers...)
+	}})
+	return func(submissions []submission, recorder *load.Recorder) {
+		streamed, queued := make([]streamedSubmission, len(submissions)), make([]*client.Submission, len(submissions))
+		for index, submitted := range submissions {
+			streamed[index] = streamedSubmission{submitted, recorder, client.Submission{Request: submitted.message, Tag: &streamed[index]}}
+			queued[index] = &streamed[index].queued
+		}
+		stream.Submit(queued...)
+	}
+}
+
+type streamedSubmission struct {
+	submission
+	recorder *load.Recorder
+	queued   client.Submission
 }
 
 // selectEndpoint returns the leader of a one-shard cluster, and otherwise spreads the senders over the servers.

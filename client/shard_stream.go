@@ -1,0 +1,232 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+const (
+	maxStreamBatchRequests = 1024
+	// maxSilenceDoublings bounds the silence timeout of a stream at about 13 s.
+	maxSilenceDoublings = 5
+)
+
+// shardQueue sends one shard's requests. A batch holds what arrived while the previous one was being sent.
+type shardQueue struct {
+	*SubmitStream
+	shard uint32
+	ready chan struct{}
+	// unsent is guarded by SubmitStream.mutex.
+	unsent []*Submission
+	// silenceCount counts the streams in a row that timed out. Each doubles the timeout, for a slow link's sake.
+	silenceCount atomic.Int32
+}
+
+func (q *shardQueue) wake() {
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+func (q *shardQueue) takeUnsent() []*Submission {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	unsent := q.unsent
+	q.unsent = nil
+	return unsent
+}
+
+// sendBatches replaces the stream when it has failed, or when the shard's leader has changed.
+func (q *shardQueue) sendBatches() {
+	var stream *shardStream
+	for {
+		select {
+		case <-q.ready:
+		case <-q.lifetime.Done():
+			q.failSubmissions(q.takeUnsent(), status.FromContextError(q.lifetime.Err()).Err())
+			return
+		}
+		for batch := range slices.Chunk(q.takeUnsent(), maxStreamBatchRequests) {
+			leader := q.client.pool.findRoute(q.shard)
+			if stream != nil && leader != nil && leader.server != stream.server {
+				stream.closeSend()
+				stream = nil
+			}
+			for stream == nil || !stream.addPending(batch) {
+				stream = q.newStream(q.client.pool.findRoute(q.shard))
+			}
+			stream.send(batch)
+		}
+	}
+}
+
+// shardStream is one SubmitTasks call. One goroutine sends on it, and its own receives.
+type shardStream struct {
+	queue  *shardQueue
+	server *endpoint
+	// route is nil if the server is not known to lead the shard.
+	route  *route
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// call is nil until the first batch.
+	call umbrav1.TaskService_SubmitTasksClient
+	// unavailableSince belongs to the receiver. It is an offset from endpointPool.epoch, or 0.
+	unavailableSince int64
+
+	mutex sync.Mutex
+	// pending holds the requests from the oldest unanswered one on, with nil for those answered.
+	pending    []*Submission
+	firstIndex uint64
+	// watchdog runs while pending is not empty, and restarts with each response.
+	watchdog  *time.Timer
+	hasFailed bool
+}
+
+func (q *shardQueue) newStream(leader *route) *shardStream {
+	s := &shardStream{queue: q, route: leader, server: q.client.pool.preferred.Load()}
+	if leader != nil {
+		s.server = leader.server
+	}
+	s.ctx, s.cancel = context.WithCancelCause(q.lifetime)
+	s.watchdog = time.AfterFunc(s.getSilenceTimeout(), func() { s.cancel(errSilent) })
+	return s
+}
+
+func (s *shardStream) getSilenceTimeout() time.Duration {
+	return initialSilenceTimeout << min(s.queue.silenceCount.Load(), maxSilenceDoublings)
+}
+
+// addPending returns false if the stream has failed.
+func (s *shardStream) addPending(batch []*Submission) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasFailed {
+		return false
+	}
+	if len(s.pending) == 0 {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	}
+	s.pending = append(s.pending, batch...)
+	return true
+}
+
+// send ignores the errors of the call's Send, because its Recv then returns their cause.
+func (s *shardStream) send(batch []*Submission) {
+	if s.call == nil {
+		call, err := umbrav1.NewTaskServiceClient(s.server.connection).SubmitTasks(s.ctx, s.queue.client.token)
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		s.call = call
+		go func() { s.fail(s.receiveResults()) }()
+	}
+	requests := make([]*umbrav1.SubmitTaskRequest, len(batch))
+	for index, submission := range batch {
+		requests[index] = submission.Request
+	}
+	_ = s.sendRequests(requests)
+}
+
+// sendRequests halves requests until each message is small enough.
+func (s *shardStream) sendRequests(requests []*umbrav1.SubmitTaskRequest) error {
+	message := &umbrav1.SubmitTasksRequest{Requests: requests, Unordered: true}
+	if half := len(requests) / 2; half > 0 && proto.Size(message) > maxBatchBytes {
+		return errors.Join(s.sendRequests(requests[:half]), s.sendRequests(requests[half:]))
+	}
+	return s.call.Send(message)
+}
+
+// closeSend lets the server answer what it has, and then end the call.
+func (s *shardStream) closeSend() {
+	if s.call != nil {
+		_ = s.call.CloseSend()
+	}
+}
+
+func (s *shardStream) receiveResults() error {
+	for {
+		response, err := s.call.Recv()
+		if err != nil {
+			return err
+		}
+		s.queue.silenceCount.Store(0)
+		answered, err := s.takeAnswered(response.Results)
+		s.trackAvailability(answered)
+		if s.queue.settleSubmissions(answered); err != nil {
+			return err
+		}
+	}
+}
+
+// trackAvailability leaves a server that has answered nothing but codes.Unavailable
+// for the silence timeout. It may be cut off from the others.
+func (s *shardStream) trackAvailability(answered []*Submission) {
+	now := s.queue.client.pool.readClock()
+	switch {
+	case slices.ContainsFunc(answered, func(submission *Submission) bool { return status.Code(submission.Err) != codes.Unavailable }):
+		s.unavailableSince = 0
+	case s.unavailableSince == 0:
+		s.unavailableSince = now
+	case now-s.unavailableSince > int64(initialSilenceTimeout):
+		s.cancel(errSilent)
+	}
+}
+
+func (s *shardStream) takeAnswered(results []*umbrav1.SubmitResult) ([]*Submission, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	answered := make([]*Submission, 0, len(results))
+	for _, result := range results {
+		offset := result.RequestIndex - s.firstIndex
+		if offset >= uint64(len(s.pending)) || s.pending[offset] == nil {
+			return answered, status.Errorf(codes.Internal, "server %s answered request_index=%d, which is not pending", s.server.address, result.RequestIndex)
+		}
+		s.pending[offset].SubmitResult = convertResult(result)
+		answered, s.pending[offset] = append(answered, s.pending[offset]), nil
+	}
+	for len(s.pending) > 0 && s.pending[0] == nil {
+		s.pending = s.pending[1:]
+		s.firstIndex++
+	}
+	if len(s.pending) > 0 {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	} else {
+		s.watchdog.Stop()
+	}
+	return answered, nil
+}
+
+// fail ends the stream, and makes err the result of each request that it has not answered.
+func (s *shardStream) fail(err error) {
+	s.mutex.Lock()
+	unanswered := slices.DeleteFunc(s.pending, func(submission *Submission) bool { return submission == nil })
+	s.pending, s.hasFailed = nil, true
+	s.watchdog.Stop()
+	s.mutex.Unlock()
+	if s.cancel(err); errors.Is(context.Cause(s.ctx), errSilent) {
+		s.queue.silenceCount.Add(1)
+		err = status.Errorf(codes.Unavailable, "server %s has decided nothing for too long", s.server.address)
+	} else if errors.Is(err, io.EOF) && len(unanswered) > 0 {
+		err = status.Errorf(codes.Unavailable, "server %s ended the stream before its last result", s.server.address)
+	}
+	if status.Code(err) == codes.Unavailable {
+		s.queue.client.recordRouteFailure(s.route, s.server)
+	}
+	for _, submission := range unanswered {
+		submission.SubmitResult = SubmitResult{Err: err}
+	}
+	s.queue.settleSubmissions(unanswered)
+}

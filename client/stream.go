@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+)
+
+// Submission is one request of a SubmitStream, and then its result.
+type Submission struct {
+	Request *umbrav1.SubmitTaskRequest
+	// Tag is for the caller's use.
+	Tag any
+	SubmitResult
+	// RetryCount is the number of times that the request was sent again.
+	RetryCount int
+
+	// firstFailureTime is an offset from endpointPool.epoch, or 0.
+	firstFailureTime int64
+}
+
+// StreamOptions configures a SubmitStream.
+type StreamOptions struct {
+	// OnResults gets each submission once, with its task or its error. Calls are concurrent, and should not block.
+	OnResults func([]*Submission)
+	// RetryDelay, if positive, replaces the exponential backoff after a retryable error.
+	RetryDelay time.Duration
+}
+
+// SubmitStream submits a continuous flow of requests, on one SubmitTasks stream
+// to the leader of each shard. Results arrive in any order, so a shard that is slow
+// or unavailable delays only the requests that need it. It retries as Submit does.
+type SubmitStream struct {
+	client *Client
+	// lifetime ends the streams, and fails the submissions that have no result.
+	lifetime context.Context
+	options  StreamOptions
+
+	mutex sync.Mutex
+	// shards is indexed by shard, and grows on use.
+	shards []*shardQueue
+}
+
+// OpenSubmitStream returns a stream that lasts until ctx ends.
+func (c *Client) OpenSubmitStream(ctx context.Context, options StreamOptions) *SubmitStream {
+	c.fetchRoutes(ctx)
+	return &SubmitStream{client: c, lifetime: ctx, options: options}
+}
+
+// Submit queues submissions, and never blocks: the caller bounds the number that have no result. It is safe for concurrent use.
+func (s *SubmitStream) Submit(submissions ...*Submission) {
+	s.client.refreshRoutes()
+	s.mutex.Lock()
+	if err := s.lifetime.Err(); err != nil {
+		s.mutex.Unlock()
+		s.failSubmissions(submissions, status.FromContextError(err).Err())
+		return
+	}
+	defer s.mutex.Unlock()
+	for _, submission := range submissions {
+		queue := s.getQueue(s.client.findShard(submission.Request))
+		if queue.unsent = append(queue.unsent, submission); len(queue.unsent) == 1 {
+			queue.wake()
+		}
+	}
+}
+
+// getQueue requires s.mutex.
+func (s *SubmitStream) getQueue(shard uint32) *shardQueue {
+	for int(shard) >= len(s.shards) {
+		queue := &shardQueue{SubmitStream: s, shard: uint32(len(s.shards)), ready: make(chan struct{}, 1)}
+		s.shards = append(s.shards, queue)
+		go queue.sendBatches()
+	}
+	return s.shards[shard]
+}
+
+func (s *SubmitStream) failSubmissions(submissions []*Submission, err error) {
+	for _, submission := range submissions {
+		submission.SubmitResult = SubmitResult{Err: err}
+	}
+	if len(submissions) > 0 {
+		s.options.OnResults(submissions)
+	}
+}
+
+// settleSubmissions delivers the results that are final, and sends the other requests again.
+func (s *SubmitStream) settleSubmissions(submissions []*Submission) {
+	var retries []*Submission
+	now := s.client.pool.readClock()
+	final := slices.DeleteFunc(submissions, func(submission *Submission) bool {
+		if submission.Err == nil || !IsRetryable(submission.Err) {
+			return false
+		}
+		if submission.RetryCount == 0 {
+			submission.firstFailureTime = now
+		} else if now-submission.firstFailureTime > int64(s.client.retryTimeout) {
+			return false
+		}
+		submission.RetryCount++
+		retries = append(retries, submission)
+		return true
+	})
+	if len(final) > 0 {
+		s.options.OnResults(final)
+	}
+	if len(retries) > 0 {
+		time.AfterFunc(s.drawRetryDelay(retries), func() { s.Submit(retries...) })
+	}
+}
+
+// drawRetryDelay backs off as far as the submission with the fewest retries.
+func (s *SubmitStream) drawRetryDelay(submissions []*Submission) time.Duration {
+	if s.options.RetryDelay > 0 {
+		return s.options.RetryDelay
+	}
+	youngest := slices.MinFunc(submissions, func(a, b *Submission) int { return a.RetryCount - b.RetryCount })
+	return drawBackoff(youngest.RetryCount)
+}

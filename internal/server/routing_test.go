@@ -1,0 +1,142 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+// startTwoShards starts shard 0 with p0 and p2 on s0 alone, and shard 1 with p1 and p3 on s1 alone.
+func startTwoShards(t *testing.T) *testCluster {
+	c := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1", "p2", "p3"}})
+	c.publishCells("p0", "p1")
+	return c
+}
+
+// listRequestIDs returns request IDs of testTenant whose home is shard.
+func (c *testCluster) listRequestIDs(shard uint32, count int) (requestIDs []string) {
+	current := c.nodes["s0"].server.loadView()
+	for index := 0; len(requestIDs) < count; index++ {
+		if requestID := fmt.Sprintf("task-%d", index); current.FindHomes(testTenant, requestID).Current == shard {
+			requestIDs = append(requestIDs, requestID)
+		}
+	}
+	return requestIDs
+}
+
+func TestClientLearnsToCallEachHomesLeader(t *testing.T) {
+	t.Parallel()
+	c := startTwoShards(t)
+	var lastTarget atomic.Value
+	recordTarget := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == umbrav1.TaskService_SubmitTask_FullMethodName {
+			lastTarget.Store(connection.Target())
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	tenant := requireValue(client.New(c.config, client.Options{
+		Token: requireValue(c.secrets.IssueToken(auth.RoleTenant, testTenant)), DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(recordTarget)},
+	}))
+	defer tenant.Close()
+	clustertest.WaitUntil(t, "every submission goes to its home's leader", func() bool {
+		isDirect := true
+		for shard, name := range []string{"s0", "s1"} {
+			for _, requestID := range c.listRequestIDs(uint32(shard), 10) {
+				requireValue(tenant.Submit(t.Context(), requestID, newTestSpec(10)))
+				isDirect = isDirect && strings.HasSuffix(lastTarget.Load().(string), c.nodes[name].address)
+			}
+		}
+		return isDirect
+	})
+}
+
+func TestUnorderedResultDoesNotWaitForAnUnavailableShard(t *testing.T) {
+	t.Parallel()
+	c := startTwoShards(t)
+	local, remote := c.listRequestIDs(0, 3), c.listRequestIDs(1, 1)
+	stream := requireValue(umbrav1.NewTaskServiceClient(c.operator.Connection(0)).SubmitTasks(t.Context(), client.NewTokenOption(c.config.OperatorToken)))
+	send := func(requestID, platform string) *umbrav1.SubmitTaskRequest {
+		return &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: requestID, Spec: newTestSpec(10, platform)}
+	}
+	c.killServer("s1")
+	// Request 0 has its home on the missing shard, and request 1 is pinned there.
+	requireCode(t, codes.OK, stream.Send(&umbrav1.SubmitTasksRequest{
+		Unordered: true, Requests: []*umbrav1.SubmitTaskRequest{send(remote[0], "p0"), send(local[0], "p1"), send(local[1], "p0")},
+	}))
+	requireCode(t, codes.OK, stream.Send(&umbrav1.SubmitTasksRequest{Unordered: true, Requests: []*umbrav1.SubmitTaskRequest{send(local[2], "p0")}}))
+	for seen := map[uint64]bool{}; len(seen) < 4; {
+		results := requireValue(stream.Recv()).Results
+		for _, result := range results {
+			needsMissingShard := result.RequestIndex < 2
+			if isNamed := strings.Contains(result.ErrorMessage, "shard 1"); seen[result.RequestIndex] || isNamed != needsMissingShard || needsMissingShard != (results[0].RequestIndex < 2) {
+				t.Fatalf("results = %v, expected each once: 2 and 3 decided, and apart from them 0 and 1 with an error that names shard 1", results)
+			}
+			seen[result.RequestIndex] = true
+		}
+	}
+}
+
+func TestSubmitStreamServesOneShardWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	c := startTwoShards(t)
+	results := make(chan *client.Submission, 100)
+	stream := c.tenant.OpenSubmitStream(t.Context(), client.StreamOptions{OnResults: func(submissions []*client.Submission) {
+		for _, submission := range submissions {
+			results <- submission
+		}
+	}})
+	local, remote := c.listRequestIDs(0, 20), c.listRequestIDs(1, 10)
+	submit := func(requestID, platform string) {
+		stream.Submit(&client.Submission{Request: &umbrav1.SubmitTaskRequest{RequestId: requestID, Spec: newTestSpec(10, platform)}})
+	}
+	requireResult := func() string {
+		result := <-results
+		if result.Err != nil || result.Task.RequestId != result.Request.RequestId {
+			t.Fatalf("request %s got the task %v and the error %v", result.Request.RequestId, result.Task, result.Err)
+		}
+		return result.Task.RequestId
+	}
+	c.killServer("s1")
+	for index := range 10 {
+		submit(remote[index], "p1")
+		submit(local[10+index], "p1")
+		submit(local[index], "p0")
+		if answered := requireResult(); answered != local[index] {
+			t.Fatalf("the result is for %s, expected %s, which alone does not need shard 1", answered, local[index])
+		}
+	}
+	c.startServer("s1")
+	for range 20 {
+		requireResult()
+	}
+	c.requireEachTaskOnce(30)
+}
+
+func TestListAndWatchNameTheMissingShard(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(0)), client.NewTokenOption(c.config.OperatorToken)
+	watch := requireValue(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token))
+	requireValue(watch.Recv())
+	c.killServer("s1")
+	_, listErr := direct.ListTasks(ctx, &umbrav1.ListTasksRequest{}, token)
+	_, cellsErr := umbrav1.NewFleetServiceClient(c.operator.Connection(0)).ListCells(ctx, &umbrav1.ListCellsRequest{}, token)
+	_, watchErr := requireValue(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token)).Recv()
+	for _, err := range []error{listErr, cellsErr, watchErr} {
+		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "shard 1") {
+			t.Errorf("error = %v, expected codes.Unavailable with the name of shard 1", err)
+		}
+	}
+}
