@@ -31,6 +31,7 @@ type submission struct {
 	index int
 	// destination holds the homes at first, and the owner after a pointer.
 	destination directory.Homes
+	home        uint32
 	isForwarded bool
 	task        *ledgerpb.Task
 	err         error
@@ -51,7 +52,7 @@ func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTas
 }
 
 func (s *Server) setRoutingHint(ctx context.Context, decided *submission) {
-	if hint := s.newRoutingHint(decided.destination.Current); hint != nil && !decided.isForwarded {
+	if hint := s.newRoutingHint(decided.home); hint != nil {
 		// It fails only for a Connect call, which has no use for the hint.
 		_ = grpc.SetTrailer(ctx, hint)
 	}
@@ -228,7 +229,8 @@ func (s *Server) submitToHomes(ctx context.Context, submissions []*submission, f
 	current := s.loadView()
 	for _, entry := range submissions {
 		entry.destination, entry.isForwarded = current.FindHomes(entry.submit.Tenant, entry.submit.RequestId), false
-		s.routeSubmission(current, entry.submit, entry.destination.Current)
+		entry.home = entry.destination.Current
+		s.routeSubmission(current, entry.submit, entry.home)
 	}
 	s.executeSubmissions(ctx, current, submissions, finish)
 }
