@@ -43,6 +43,11 @@ type Options struct {
 	LogDirectory string
 	// Tenants get a token in the client configuration, besides "korin-survey" and "example".
 	Tenants []string
+	// ServerFlags are added to the command line of each server.
+	ServerFlags []string
+	// DiskBytes, if not 0, puts each data directory on a tmpfs of that size until Stop, which
+	// discards its content. It needs the right to mount, as a new user and mount namespace gives.
+	DiskBytes int64
 	// OnExit, if set, is called when a process exits without a call to Kill or Stop.
 	OnExit func(process *Process, err error)
 }
@@ -95,10 +100,17 @@ func (c *Cluster) start(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	if c.Config, err = layout.buildConfig(options.Binary, options.Tenants); err != nil {
+	if c.Config, err = layout.buildConfig(options); err != nil {
 		return err
 	}
 	c.addProcesses()
+	if options.DiskBytes > 0 {
+		for _, process := range c.Processes {
+			if err := process.mountDisk(options.DiskBytes); err != nil {
+				return err
+			}
+		}
+	}
 	// Agents start last, so that they do not begin in a reconnect backoff.
 	if err := c.startProcesses(func(process *Process) bool { return process.Role != RoleAgent }); err != nil {
 		return err
@@ -262,7 +274,10 @@ func (c *Cluster) Stop() {
 	}
 	var group sync.WaitGroup
 	for _, process := range c.Processes {
-		group.Go(process.Stop)
+		group.Go(func() {
+			process.Stop()
+			process.unmountDisk()
+		})
 	}
 	group.Wait()
 	for _, file := range c.heldFiles {

@@ -169,7 +169,7 @@ func (l *layout) provision() error {
 }
 
 // buildConfig writes the CA file, and returns the client configuration without process IDs.
-func (l *layout) buildConfig(binary string, tenants []string) (*client.Config, error) {
+func (l *layout) buildConfig(options Options) (*client.Config, error) {
 	issuer, err := provision.OpenCluster(l.joinPath(credentialsDirectoryName, formatServerName(0)))
 	if err != nil {
 		return nil, err
@@ -181,22 +181,22 @@ func (l *layout) buildConfig(binary string, tenants []string) (*client.Config, e
 	if config.OperatorToken, err = issuer.IssueToken(auth.RoleOperator, "operator"); err != nil {
 		return nil, err
 	}
-	for _, tenant := range append([]string{"korin-survey", "example"}, tenants...) {
+	for _, tenant := range append([]string{"korin-survey", "example"}, options.Tenants...) {
 		if config.TenantTokens[tenant], err = issuer.IssueToken(auth.RoleTenant, tenant); err != nil {
 			return nil, fmt.Errorf("tenant %q: %w", tenant, err)
 		}
 	}
-	return config, l.addProcesses(config, binary)
+	return config, l.addProcesses(config, options)
 }
 
-func (l *layout) addProcesses(config *client.Config, binary string) error {
+func (l *layout) addProcesses(config *client.Config, options Options) error {
 	fleetJSON, err := scenario.FormatFleet(l.Shape.Fleet)
 	if err != nil {
 		return err
 	}
 	addProcess := func(process client.Process, flags ...string) {
 		process.DataDirectory = l.joinPath(dataDirectoryName, process.Name)
-		process.Argv = append([]string{binary, process.Role, "--data-dir", process.DataDirectory,
+		process.Argv = append([]string{options.Binary, process.Role, "--data-dir", process.DataDirectory,
 			"--credentials-dir", l.joinPath(credentialsDirectoryName, process.Name)}, flags...)
 		if process.Role != RoleSimulator {
 			process.FaultSocket = l.joinPath(socketDirectoryName, process.Name)
@@ -206,7 +206,7 @@ func (l *layout) addProcesses(config *client.Config, binary string) error {
 	}
 	for index := range l.Shape.ServerCount {
 		config.Endpoints = append(config.Endpoints, "https://"+l.getAddress(index))
-		addProcess(client.Process{Name: formatServerName(index), Role: RoleServer, Endpoint: config.Endpoints[index]})
+		addProcess(client.Process{Name: formatServerName(index), Role: RoleServer, Endpoint: config.Endpoints[index]}, options.ServerFlags...)
 	}
 	simulatorAddress := l.getAddress(l.Shape.ServerCount)
 	for _, cells := range l.Shape.groupCells() {

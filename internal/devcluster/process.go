@@ -39,6 +39,8 @@ type Process struct {
 	cluster *Cluster
 	// child is the latest execution that this process started.
 	child atomic.Pointer[child]
+	// disk is nil unless the data directory is a file system of its own.
+	disk *disk
 }
 
 type child struct {
@@ -208,9 +210,14 @@ func (p *Process) terminate(signal syscall.Signal) bool {
 }
 
 // ReadProportionalSetSize returns the process's PSS in bytes, or 0 if it is not running.
-func (p *Process) ReadProportionalSetSize() int64 {
-	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", p.FindProcessID()))
-	_, rest, _ := strings.Cut(string(content), "\nPss:")
+func (p *Process) ReadProportionalSetSize() int64 { return p.readMemoryField("smaps_rollup", "Pss") }
+
+// ReadPeakResidentSize returns the process's highest RSS in bytes, or 0 if it is not running.
+func (p *Process) ReadPeakResidentSize() int64 { return p.readMemoryField("status", "VmHWM") }
+
+func (p *Process) readMemoryField(fileName, field string) int64 {
+	content, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", p.FindProcessID(), fileName))
+	_, rest, _ := strings.Cut(string(content), "\n"+field+":")
 	number, _, _ := strings.Cut(rest, "kB")
 	kibibytes, _ := strconv.ParseInt(strings.TrimSpace(number), 10, 64)
 	return kibibytes << 10

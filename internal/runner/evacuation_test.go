@@ -16,35 +16,29 @@ const (
 	sourceCell, coolCell = "p0-c0", "p1-c0"
 	evacuatedJobCount    = 8
 	evacuatedStateBytes  = 1_000_000
-	// A job of longSeconds outlasts every run, so it can leave its cell only by a move.
-	longSeconds = 1_000
+	// timeoutSeconds ends a run whose tasks do not finish.
+	timeoutSeconds = 120
 )
 
 // checkpointRun is a scenario on 3 platforms of 2 cells, whose backplanes carry
-// 5 MB/s. It passes without a finding, and with every task succeeded or, if it is long, running.
+// 5 MB/s. It passes without a finding, and with every task succeeded.
 type checkpointRun struct {
-	name        string
-	endSeconds  float64
-	hasLongJobs bool
-	events      []scenario.Event
-	check       func(t *testing.T, result *report.Report, tasks []report.TaskLine)
+	name   string
+	events []scenario.Event
+	check  func(t *testing.T, result *report.Report, tasks []report.TaskLine)
 }
 
 func (r checkpointRun) execute(t *testing.T) {
 	shape := devcluster.NewShape(3, 2)
 	shape.Fleet.BackplaneBitsPerSecond = 40e6
-	result, directory := runScenario(t, Options{Shape: shape}, sortEvents(append(r.events, &scenario.End{Header: atSecond(r.endSeconds)})))
+	result, directory := runScenario(t, Options{Shape: shape, EndsWhenIdle: true}, sortEvents(append(r.events, &scenario.End{Header: atSecond(timeoutSeconds)})))
 	if len(result.FindingCounts) > 0 {
 		t.Errorf("findings = %v, expected none", result.FindingCounts)
 	}
 	tasks := readTaskLines(t, directory)
 	for _, task := range tasks {
-		expected := history.StateSucceeded
-		if r.hasLongJobs && task.Tenant == canaryTenant {
-			expected = history.StateRunning
-		}
-		if task.FinalState != expected {
-			t.Errorf("task %s is %s, expected %s", task.RequestID, task.FinalState, expected)
+		if task.FinalState != history.StateSucceeded {
+			t.Errorf("task %s is %s, expected %s", task.RequestID, task.FinalState, history.StateSucceeded)
 		}
 	}
 	r.check(t, result, tasks)
@@ -55,7 +49,7 @@ func newSourceJobs(durationSeconds float64, edits ...func(*scenario.Submit)) (ev
 	for index := range evacuatedJobCount {
 		job := newCanary(0.5, sourceCell, durationSeconds)
 		job.RequestID, job.Priority = fmt.Sprint("job-", index), scenario.PriorityStandard
-		job.PowerWatts, job.StateBytes, job.CheckpointIntervalSeconds = 100, evacuatedStateBytes, 100*longSeconds
+		job.PowerWatts, job.StateBytes, job.CheckpointIntervalSeconds = 100, evacuatedStateBytes, 1000
 		for _, edit := range edits {
 			edit(job)
 		}
@@ -74,8 +68,14 @@ func newFillers(durationSeconds float64, cells ...string) (events []scenario.Eve
 	return events
 }
 
-func newDegradation(failAfterSeconds *float64) []scenario.Event {
-	return []scenario.Event{&scenario.Degrade{Header: atSecond(2), Cell: sourceCell, FailAfterSeconds: failAfterSeconds}}
+func newDegradation() []scenario.Event {
+	return []scenario.Event{&scenario.Degrade{Header: atSecond(2), Cell: sourceCell}}
+}
+
+// newEvacuation degrades sourceCell, and takes its power away before a job of 12 s can end there.
+// However late the moves are, a job can then succeed only after one.
+func newEvacuation() []scenario.Event {
+	return append(newDegradation(), newPowerStep(10, 0, sourceCell))
 }
 
 func expectAllSavedWithoutDisplacement(t *testing.T, result *report.Report, tasks []report.TaskLine) {
@@ -93,28 +93,29 @@ func TestCheckpointPlane(t *testing.T) {
 	t.Parallel()
 	hotCells := []string{"p0-c1", "p1-c1", "p2-c0", "p2-c1"}
 	runs := []checkpointRun{{
-		name: "fleet_is_full", endSeconds: 32, hasLongJobs: true, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(longSeconds), newDegradation(nil)),
+		name: "fleet_is_full", check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(12), newEvacuation()),
 	}, {
-		name: "only_cool_receiver_fails", endSeconds: 32, hasLongJobs: true, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(longSeconds), newDegradation(nil), []scenario.Event{
+		name: "only_cool_receiver_fails", check: expectAllSavedWithoutDisplacement,
+		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(16), newEvacuation(), []scenario.Event{
 			&scenario.Fault{Header: atSecond(1), Action: kill, Target: coolCell, AtStep: scenario.StepReserved},
 		}),
 	}, {
-		name: "jobs_rewrite_all_state", endSeconds: 32, hasLongJobs: true,
-		events: slices.Concat(newDegradation(nil), newSourceJobs(longSeconds, func(job *scenario.Submit) {
+		name: "jobs_rewrite_all_state",
+		events: slices.Concat(newEvacuation(), newSourceJobs(12, func(job *scenario.Submit) {
 			job.DirtyFraction, job.CheckpointIntervalSeconds = new(1.0), 0.1
 		})),
 		check: func(t *testing.T, result *report.Report, tasks []report.TaskLine) {
 			expectAllSavedWithoutDisplacement(t, result, tasks)
-			// Three pre-copies and the handoff bound the bytes, however slow the machine is.
-			if actual, limit := result.Evacuations[0].BytesSent, int64(4.2*evacuatedJobCount*evacuatedStateBytes); actual > limit {
+			// A pre-copy that a starved host delays is rewritten meanwhile, so these bytes measure the host too.
+			// Without the flag, simulation.TestEvacuationSendsRewrittenStateLittleMoreThanOnce holds this limit in virtual time.
+			if actual, limit := result.Evacuations[0].BytesSent, int64(1.5*evacuatedJobCount*evacuatedStateBytes); *longFlag && actual > limit {
 				t.Errorf("bytes sent = %d, expected at most %d", actual, limit)
 			}
 		},
 	}, {
-		name: "source_dies_half_way", endSeconds: 30,
-		events: slices.Concat(newSourceJobs(8), newDegradation(nil), []scenario.Event{
+		name: "source_dies_half_way",
+		events: slices.Concat(newSourceJobs(8), newDegradation(), []scenario.Event{
 			&scenario.Fault{Header: atSecond(1), Action: kill, Target: sourceCell, AtStep: scenario.StepStarted},
 		}),
 		check: func(t *testing.T, result *report.Report, _ []report.TaskLine) {
@@ -123,7 +124,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name: "disk_stays_full", endSeconds: 18,
+		name:   "disk_stays_full",
 		events: append(newSourceJobs(4), &scenario.Fault{Header: atSecond(0), Action: fullDisk, Target: sourceCell}),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			if !slices.ContainsFunc(tasks, func(task report.TaskLine) bool { return task.DecisionCount > 1 }) {
@@ -131,7 +132,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name: "exits_survive_outage_and_restart", endSeconds: 24,
+		name:   "exits_survive_outage_and_restart",
 		events: append(newSourceJobs(3), newFault(2, isolate, "p0", 14), newFault(12, kill, sourceCell, 5)),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			for _, task := range tasks {
@@ -146,35 +147,4 @@ func TestCheckpointPlane(t *testing.T) {
 		group.Go(func() { t.Run(run.name, run.execute) })
 	}
 	group.Wait()
-}
-
-// On a machine that is not starved, the evacuated jobs also finish within the
-// run, and jobs that rewrite all their state send it little more than once.
-func TestLongEvacuatedJobsFinish(t *testing.T) {
-	if !*longFlag {
-		t.Skip("needs -faults.long")
-	}
-	hotCells := []string{"p0-c1", "p1-c1", "p2-c0", "p2-c1"}
-	for _, run := range []checkpointRun{{
-		name: "fleet_is_full", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(12), newDegradation(nil)),
-	}, {
-		name: "only_cool_receiver_fails", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
-		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(16), newDegradation(nil), []scenario.Event{
-			&scenario.Fault{Header: atSecond(1), Action: kill, Target: coolCell, AtStep: scenario.StepReserved},
-		}),
-	}, {
-		name: "jobs_rewrite_all_state", endSeconds: 24,
-		events: slices.Concat(newDegradation(nil), newSourceJobs(12, func(job *scenario.Submit) {
-			job.DirtyFraction, job.CheckpointIntervalSeconds = new(1.0), 0.1
-		})),
-		check: func(t *testing.T, result *report.Report, tasks []report.TaskLine) {
-			expectAllSavedWithoutDisplacement(t, result, tasks)
-			if actual, limit := result.Evacuations[0].BytesSent, int64(1.5*evacuatedJobCount*evacuatedStateBytes); actual > limit {
-				t.Errorf("bytes sent = %d, expected at most %d", actual, limit)
-			}
-		},
-	}} {
-		t.Run(run.name, run.execute)
-	}
 }

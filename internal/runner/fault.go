@@ -227,11 +227,19 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		process.Kill()
 		return nil
 	}
+	state := mergeStates(faults)
+	if s.DiskBytes > 0 {
+		if err := process.SetDiskFull(state.DiskFull); err != nil {
+			return err
+		}
+	}
 	if process.FindProcessID() == 0 {
 		if !mayRestart {
 			return nil
 		}
-		if err := process.Start(ctx); err != nil {
+		if err := process.Start(ctx); err != nil && state.DiskFull && s.DiskBytes > 0 {
+			return nil // handleExit has the process restarted when the fault ends.
+		} else if err != nil {
 			return err
 		}
 		if s.ConfigPath != "" {
@@ -246,7 +254,8 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		return nil
 	}
 	process.SendSignal(syscall.SIGCONT)
-	return process.GetController().SetState(ctx, mergeStates(faults))
+	state.DiskFull = state.DiskFull && s.DiskBytes == 0
+	return process.GetController().SetState(ctx, state)
 }
 
 func mergeStates(faults []*activeFault) fault.State {

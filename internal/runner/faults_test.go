@@ -47,13 +47,17 @@ type faultRun struct {
 	events                  []scenario.Event
 	// keepsInstances requires that no job is fenced and restarted.
 	keepsInstances bool
+	// diskBytes is passed to Options.
+	diskBytes int64
 	// isQuick selects the run without -faults.long.
 	isQuick bool
 }
 
-func (r faultRun) execute(t *testing.T) {
-	getFaultRunSlots() <- struct{}{}
-	defer func() { <-getFaultRunSlots() }()
+func (r faultRun) execute(t *testing.T) { r.play(t) }
+
+// play returns the output directory.
+func (r faultRun) play(t *testing.T) string {
+	acquireSlot(t, getFaultRunSlots())
 	shape := devcluster.NewShape(3*cmp.Or(r.shardCount, 1), 3)
 	shape.ServerCount, shape.ShardCount = cmp.Or(r.serverCount, 3), cmp.Or(r.shardCount, 1)
 	shape.Fleet.ApprovalThresholdWatts, shape.Fleet.BackplaneBitsPerSecond = 900, 200e6
@@ -62,7 +66,7 @@ func (r faultRun) execute(t *testing.T) {
 		events = append(events, newCanary(r.loadSeconds, scenario.FormatPlatformName(platformIndex)+"-c2", 2))
 	}
 	events = append(events, &scenario.End{Header: atSecond(r.loadSeconds + recoverySeconds)})
-	result, directory := runScenario(t, Options{Shape: shape}, sortEvents(events))
+	result, directory := runScenario(t, Options{Shape: shape, DiskBytes: r.diskBytes}, sortEvents(events))
 
 	if len(result.FindingCounts) > 0 || result.Unanswered > 0 {
 		t.Errorf("findings = %v and %d unanswered requests, expected none", result.FindingCounts, result.Unanswered)
@@ -75,6 +79,7 @@ func (r faultRun) execute(t *testing.T) {
 			t.Errorf("canary %s is %s, expected %s", task.RequestID, task.FinalState, history.StateSucceeded)
 		}
 	}
+	return directory
 }
 
 // A fault run uses most of a core, and the promises include deadlines, which
@@ -84,6 +89,12 @@ var (
 	getFaultRunSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag) })
 	getClusterSlots  = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag+2) })
 )
+
+// acquireSlot holds a slot until the test and its clusters have ended.
+func acquireSlot(t *testing.T, slots chan struct{}) {
+	slots <- struct{}{}
+	t.Cleanup(func() { <-slots })
+}
 
 // runScenario plays events on the fleet of options.Shape, and logs the notes and the summary.
 func runScenario(t *testing.T, options Options, events []scenario.Event) (*report.Report, string) {
@@ -171,6 +182,11 @@ func listFaultRuns() []faultRun {
 			newFault(2, rollback, "p1-c1", 4), newFault(3, fullDisk, "p1-c0", 5), newSlowDisk(3, "p2-c0", 2, 5), newClockOffset(3, "p2-c1", 3600, 6),
 			// The corruption follows the repair of the rollback. Together they could destroy all three copies.
 			newCanary(6, "p0-c0", 10), newFault(11, corrupt, "p0", 0), newFault(11.1, kill, "p0-c0", 0),
+		}},
+		{name: "chunks_corrupted_in_transit_and_at_rest", isQuick: true, loadSeconds: 14, events: []scenario.Event{
+			// The first job's copies and its move are corrupted on the way. The second must resume from another platform's copy.
+			newCanary(0, "p1-c0", 10), newFault(0, scenario.ActionCorruptTransfer, "p1", 8), &scenario.Degrade{Header: atSecond(3), Cell: "p1-c0"},
+			newCanary(5, "p0-c0", 10), newFault(10, corrupt, "p0", 0), newFault(10.1, kill, "p0-c0", 0),
 		}},
 		{name: "whole_cluster_loses_power", isQuick: true, loadSeconds: 14, events: []scenario.Event{
 			newCanary(0, "p0-c0", 8), newFault(4, kill, servers, 3), newFault(4, kill, "p0", 2), newFault(4, kill, "p1", 3), newFault(4, kill, "p2", 4),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,11 +19,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
+const idlePollInterval = 250 * time.Millisecond
+
 // load sends the clients' events, open loop: each call has its own goroutine
 // and is retried by the client library until it is answered or the run is over.
 type load struct {
 	*run
-	calls sync.WaitGroup
+	calls         sync.WaitGroup
+	openCallCount atomic.Int64
 	// firstRequests is keyed by a 128-bit hash of the task's key, so a task costs 32 bytes.
 	firstRequests map[[2]uint64]firstRequest
 	seeds         [2]maphash.Seed
@@ -47,6 +51,10 @@ func (l *load) sendEvents(ctx context.Context) error {
 	callCtx, cancel := context.WithDeadline(ctx, l.StartTime.Add(l.end.Time+time.Hour))
 	context.AfterFunc(ctx, cancel)
 	return l.visitEvents(func(event scenario.Event) bool {
+		if _, isEnd := event.(*scenario.End); isEnd && l.EndsWhenIdle {
+			l.end.Time = l.waitUntilIdle(ctx, event.GetTime())
+			return false
+		}
 		if !l.sleepUntil(ctx, event.GetTime()) {
 			return false
 		}
@@ -58,9 +66,36 @@ func (l *load) sendEvents(ctx context.Context) error {
 		case *scenario.Approve:
 			l.sendApproval(callCtx, event)
 		case *scenario.Quota:
-			l.calls.Go(func() { l.setQuota(callCtx, event) })
+			l.startCall(func() { l.setQuota(callCtx, event) })
 		}
 		return true
+	})
+}
+
+// waitUntilIdle returns the time at which every task had finished, or latest if that came first.
+func (l *load) waitUntilIdle(ctx context.Context, latest time.Duration) time.Duration {
+	ctx, cancel := context.WithDeadline(ctx, l.StartTime.Add(latest))
+	defer cancel()
+	for l.sleepUntil(ctx, l.getTime()+idlePollInterval) {
+		isIdle := l.openCallCount.Load() == 0
+		for task, err := range l.operator.ListTasks(ctx, nil) {
+			if isIdle = isIdle && err == nil && new(l.ConvertStatus(task)).IsFinished(); !isIdle {
+				break
+			}
+		}
+		if isIdle {
+			return l.getTime()
+		}
+	}
+	return latest
+}
+
+// startCall runs one of the scenario's calls on its own goroutine.
+func (l *load) startCall(call func()) {
+	l.openCallCount.Add(1)
+	l.calls.Go(func() {
+		defer l.openCallCount.Add(-1)
+		call()
 	})
 }
 
@@ -84,7 +119,7 @@ func (l *load) sendSubmit(ctx context.Context, event *scenario.Submit) {
 	}
 	spec.Deadline = timestamppb.New(l.StartTime.Add(request.deadline))
 	message := &umbrav1.SubmitTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID, Spec: spec}
-	l.calls.Go(func() {
+	l.startCall(func() {
 		if isRepeated && request != first {
 			l.waitForFirstAnswer(event.TaskKey)
 		}
@@ -127,7 +162,7 @@ func (l *load) waitForFirstAnswer(key scenario.TaskKey) {
 }
 
 func (l *load) sendCancel(ctx context.Context, event *scenario.Cancel) {
-	l.calls.Go(func() {
+	l.startCall(func() {
 		l.waitForFirstAnswer(event.TaskKey)
 		call := l.beginCall(history.MethodCancel, event.TaskKey, event.GetTime())
 		response, err := l.operator.Tasks.CancelTask(ctx,
@@ -141,7 +176,7 @@ func (l *load) sendApproval(ctx context.Context, event *scenario.Approve) {
 	if event.Approved {
 		method = history.MethodApprove
 	}
-	l.calls.Go(func() {
+	l.startCall(func() {
 		l.waitForFirstAnswer(event.TaskKey)
 		call := l.beginCall(method, event.TaskKey, event.GetTime())
 		response, err := l.operator.Tasks.ApproveTask(ctx,

@@ -35,6 +35,10 @@ type Options struct {
 	ConfigPath string
 	// ExternalFaultsPath, if set, names a file of faults that something else injects. It is read after the end.
 	ExternalFaultsPath string
+	// DiskBytes is passed to devcluster.Options. The fault full_disk then fills the disk, instead of injecting errors.
+	DiskBytes int64
+	// EndsWhenIdle ends the run before its end event, once the other events have passed and every task has finished.
+	EndsWhenIdle bool
 	// OnNote, if set, gets a line about each phase and fault, with its time from the start of the run.
 	OnNote func(at time.Duration, text string)
 	// OnRecord, if set, gets each record of the history. Both callbacks are called concurrently, and must be quick.
@@ -171,7 +175,7 @@ func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 	r.printNote("starting %d servers and %d cells", shape.ServerCount, shape.Fleet.CountCells())
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: directory, Shape: shape, Binary: r.Binary, LogDirectory: filepath.Join(r.OutputDirectory, "logs"),
-		Tenants: r.outline.Tenants, OnExit: r.faults.handleExit,
+		Tenants: r.outline.Tenants, DiskBytes: r.DiskBytes, OnExit: r.faults.handleExit,
 	})
 	if err != nil {
 		stop()
@@ -260,7 +264,7 @@ func (r *run) printNote(format string, arguments ...any) {
 func (r *run) sampleMemory(ctx context.Context) {
 	const sampleCount = 4
 	var highestTotal int64
-	for index := time.Duration(0); r.sleepUntil(ctx, (2*index+1)*r.end.Time/(2*sampleCount)); index++ {
+	for index := time.Duration(0); r.sleepUntil(ctx, (2*index+1)*r.outline.EndTime/(2*sampleCount)); index++ {
 		byRole, total := map[string]int64{}, int64(0)
 		for _, process := range r.cluster.Processes {
 			size := process.ReadProportionalSetSize()

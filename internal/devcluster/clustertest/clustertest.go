@@ -69,11 +69,11 @@ type Cluster struct {
 
 // Start starts a cluster that stops when the test ends. The test fails if a
 // process exits without Kill or Stop, and a failed test prints the logs.
-func Start(t testing.TB, shape devcluster.Shape) *Cluster {
+func Start(t testing.TB, shape devcluster.Shape, serverFlags ...string) *Cluster {
 	t.Helper()
 	directory := t.TempDir()
 	started, err := devcluster.Start(t.Context(), devcluster.Options{
-		Directory: directory, Shape: shape, Binary: BuildBinary(t),
+		Directory: directory, Shape: shape, Binary: BuildBinary(t), ServerFlags: serverFlags,
 		OnExit: func(_ *devcluster.Process, err error) { t.Error(err) },
 	})
 	if err != nil {
