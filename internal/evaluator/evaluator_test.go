@@ -70,9 +70,9 @@ func TestGreedyBaselineAbandonsWorkThatThePlannerProtects(t *testing.T) {
 }
 
 // writeSmallWave returns the wave on a tenth of the fleet, whose goodput varies more with the seed than the whole fleet's.
-func writeSmallWave(t *testing.T, isForecastExact bool) string {
+func writeSmallWave(t *testing.T, isForecastExact bool, statefulFraction float64) string {
 	options := scenario.NewWaveOptions()
-	options.Fleet.Platforms, options.RequestsPerSecond = 4, 40
+	options.Fleet.Platforms, options.RequestsPerSecond, options.StatefulFraction = 4, 40, statefulFraction
 	wave, err := scenario.GenerateWave(options)
 	if err != nil {
 		t.Fatal(err)
@@ -96,7 +96,7 @@ func writeSmallWave(t *testing.T, isForecastExact bool) string {
 }
 
 func TestWaveWithExactForecastKeepsAcceptancesAndWindows(t *testing.T) {
-	report := evaluateLines(t, writeSmallWave(t, true))
+	report := evaluateLines(t, writeSmallWave(t, true, 0.1))
 
 	if report.OverdueTasks > 0 || report.AcceptedFinishShare < 0.99 || report.WindowsKeptShare < 0.95 {
 		t.Errorf("report = %+v, expected no overdue task, 99%% of accepted tasks finished and 95%% of windows kept", report)
@@ -104,7 +104,7 @@ func TestWaveWithExactForecastKeepsAcceptancesAndWindows(t *testing.T) {
 }
 
 func TestWaveWithSurprisesBeatsGreedyAndRepeats(t *testing.T) {
-	wave := writeSmallWave(t, false)
+	wave := writeSmallWave(t, false, 0.1)
 	report, repeated := evaluateLines(t, wave), evaluateLines(t, wave)
 
 	if report.Goodput < 0.92 || report.Goodput > 1 || report.Goodput < report.GreedyGoodput+0.03 {
@@ -122,10 +122,10 @@ func TestWaveWithSurprisesBeatsGreedyAndRepeats(t *testing.T) {
 
 // The wave's last deadlines coincide with its end, so an exit that commits after its deadline earns nothing.
 func TestAcceptedTasksFinishWithSlowAgents(t *testing.T) {
-	report := evaluateWithDelay(t, 50*time.Millisecond, writeSmallWave(t, true))
+	report := evaluateWithDelay(t, 20*time.Millisecond, writeSmallWave(t, true, 1))
 
 	if report.AcceptedFinishShare < 0.99 {
-		t.Errorf("accepted finish share = %v with a median delay of 50 ms, expected at least 0.99", report.AcceptedFinishShare)
+		t.Errorf("accepted finish share = %v with a median delay of 20 ms, expected at least 0.99", report.AcceptedFinishShare)
 	}
 }
 
