@@ -49,29 +49,21 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 // ListTasks returns one tenant's tasks in order of request ID, or every tenant's in order of
 // submission. The latter reads no history if filter names only unfinished statuses.
 func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
-	selectTask := func(task *ledgerpb.Task, err error) (*ledgerpb.Task, error) {
-		if task == nil || !MatchTask(filter, task) {
-			return nil, err
-		}
-		return task, nil
-	}
 	isLiveOnly := len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, func(status ledgerpb.Status) bool {
 		return status != ledgerpb.Status_STATUS_PENDING && status != ledgerpb.Status_STATUS_STARTED
 	})
+	tables := []byte{tableLiveTasks, tableFinishedTasks}
+	if isLiveOnly {
+		tables = tables[:1]
+	}
 	switch {
-	case filter.Tenant == "" && isLiveOnly:
-		return s.scanTasks([]byte{tableLiveTasks}, filter, page)
 	case filter.Tenant == "":
-		return s.scanTasks([]byte{tableLiveTasks, tableFinishedTasks}, filter, page)
+		return s.scanTasks(tables, filter, page)
 	case len(filter.RequestIds) > 0:
 		return s.listNamedTasks(filter, page)
+	default:
+		return s.scanTenant(tables, filter, page)
 	}
-	return listRows(s, makeTenantPrefix(tableRequests, filter.Tenant), page, func(key, _ []byte) (*ledgerpb.Task, error) {
-		if isLiveOnly {
-			return selectTask(s.readTask(tableLiveTasks, parseLastNumber(key)))
-		}
-		return selectTask(s.readAnyTask(parseLastNumber(key)))
-	})
 }
 
 // listNamedTasks looks up each request ID of filter. The token is the first one to look up.

@@ -103,40 +103,57 @@ func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) 
 
 // mergeRows visits, until visit returns false, the rows of tables in one snapshot,
 // in order of the key after its table, from start on.
-func (s *Store) mergeRows(tables, start []byte, visit func(key, value []byte) (bool, error)) (err error) {
+func (s *Store) mergeRows(tables, start []byte, visit func(key, value []byte) (bool, error)) error {
+	return s.readSnapshot(listTableBounds(tables, start), func(iterators []*pebble.Iterator) error {
+		for _, iterator := range iterators {
+			iterator.First()
+		}
+		for {
+			var lowest *pebble.Iterator
+			for _, iterator := range iterators {
+				if iterator.Valid() && (lowest == nil || bytes.Compare(iterator.Key()[1:], lowest.Key()[1:]) < 0) {
+					lowest = iterator
+				}
+			}
+			if lowest == nil {
+				return nil
+			}
+			if isContinuing, err := visit(lowest.Key(), lowest.Value()); !isContinuing || err != nil {
+				return err
+			}
+			lowest.Next()
+		}
+	})
+}
+
+// listTableBounds returns the bounds of each of tables, from the key start within it on.
+func listTableBounds(tables, start []byte) (bounds []*pebble.IterOptions) {
+	for _, table := range tables {
+		bounds = append(bounds, &pebble.IterOptions{LowerBound: slices.Concat([]byte{table}, start), UpperBound: makeUpperBound([]byte{table})})
+	}
+	return bounds
+}
+
+// readSnapshot passes read an iterator for each of bounds, all on one snapshot. It returns their errors too.
+func (s *Store) readSnapshot(bounds []*pebble.IterOptions, read func([]*pebble.Iterator) error) (err error) {
 	if err := s.acquire(); err != nil {
 		return err
 	}
 	defer s.users.Done()
 	snapshot := s.db.NewSnapshot()
-	defer func() { err = errors.Join(err, snapshot.Close()) }()
 	var iterators []*pebble.Iterator
 	defer func() {
 		for _, iterator := range iterators {
 			err = errors.Join(err, iterator.Close())
 		}
+		err = errors.Join(err, snapshot.Close())
 	}()
-	for _, table := range tables {
-		iterator, err := snapshot.NewIter(&pebble.IterOptions{LowerBound: slices.Concat([]byte{table}, start), UpperBound: makeUpperBound([]byte{table})})
+	for _, options := range bounds {
+		iterator, err := snapshot.NewIter(options)
 		if err != nil {
 			return err
 		}
-		iterator.First()
 		iterators = append(iterators, iterator)
 	}
-	for {
-		var lowest *pebble.Iterator
-		for _, iterator := range iterators {
-			if iterator.Valid() && (lowest == nil || bytes.Compare(iterator.Key()[1:], lowest.Key()[1:]) < 0) {
-				lowest = iterator
-			}
-		}
-		if lowest == nil {
-			return nil
-		}
-		if isContinuing, err := visit(lowest.Key(), lowest.Value()); !isContinuing || err != nil {
-			return err
-		}
-		lowest.Next()
-	}
+	return read(iterators)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -72,5 +73,37 @@ func TestListingHasEachTaskOnceWhileTasksFinish(t *testing.T) {
 	}
 	if actual != "012345" || page.Token != nil {
 		t.Errorf("listed %q with the next token %x, expected 012345 and no token", actual, page.Token)
+	}
+}
+
+func TestTenantListEqualsTheSortedListOfAllTenants(t *testing.T) {
+	f, random := openFixture(t, Config{}), rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		f.putTask([]string{"a", "ab"}[random.IntN(2)], fmt.Sprint(random.Uint64()), []ledgerpb.Status{pending, succeeded, succeeded}[random.IntN(3)])
+	}
+	f.waitUntilWritten()
+	listIDs := func(filter *storepb.TaskFilter, page Page) (requestIDs []string) {
+		for {
+			tasks, token, err := f.ListTasks(filter, page)
+			if err != nil || len(tasks) > page.Size {
+				t.Fatalf("a page of size %d has %d tasks, error = %v", page.Size, len(tasks), err)
+			}
+			for _, task := range tasks {
+				if task.Tenant == "a" || filter.Tenant != "" {
+					requestIDs = append(requestIDs, task.RequestId)
+				}
+			}
+			if page.Token = token; token == nil {
+				return requestIDs
+			}
+		}
+	}
+	for _, statuses := range [][]ledgerpb.Status{nil, {pending}, {succeeded}} {
+		expected := slices.Sorted(slices.Values(listIDs(&storepb.TaskFilter{Statuses: statuses}, Page{Size: 1000})))
+		for _, pageSize := range []int{1, 7, len(expected), 1000} {
+			if actual := listIDs(&storepb.TaskFilter{Tenant: "a", Statuses: statuses}, Page{Size: pageSize}); len(expected) == 0 || !slices.Equal(actual, expected) {
+				t.Errorf("statuses %v, page size %d: request IDs = %q, expected %q", statuses, pageSize, actual, expected)
+			}
+		}
 	}
 }
