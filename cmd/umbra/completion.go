@@ -22,7 +22,7 @@ func completeFlag(command *cobra.Command, flagName string, choices ...string) {
 
 func completeRequestIDs(command *cobra.Command, _ []string, prefix string) ([]string, cobra.ShellCompDirective) {
 	return completeNames(command, prefix, connectAsTenant, (*umbrav1.Task).GetRequestId, func(ctx context.Context, cluster *connection) iter.Seq2[*umbrav1.Task, error] {
-		return cluster.ListTasks(ctx, &umbrav1.TaskFilter{Tenant: cluster.tenant})
+		return cluster.ListTasks(ctx, &umbrav1.TaskFilter{Tenant: cluster.tenant, RequestIdPrefix: prefix})
 	})
 }
 

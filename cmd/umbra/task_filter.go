@@ -14,7 +14,7 @@ import (
 // filterFlags selects tasks.
 type filterFlags struct {
 	labels, states, outcomes []string
-	cell                     string
+	cell, prefix             string
 }
 
 func addFilterFlags(command *cobra.Command) *filterFlags {
@@ -23,17 +23,18 @@ func addFilterFlags(command *cobra.Command) *filterFlags {
 	flags.StringSliceVar(&filter.states, "state", nil, "only tasks in one of these `states`, such as pending,running")
 	flags.StringSliceVar(&filter.outcomes, "outcome", nil, "only tasks with one of these `outcomes`, such as deferred,needs_approval")
 	flags.StringVar(&filter.cell, "cell", "", "only tasks on the cell with this `name`")
+	flags.StringVar(&filter.prefix, "prefix", "", "only tasks whose ID starts with this `text`")
 	completeFlag(command, "state", listEnumNames[umbrav1.TaskState]()...)
 	completeFlag(command, "outcome", listEnumNames[umbrav1.Outcome]()...)
 	return filter
 }
 
 func (f *filterFlags) isEmpty() bool {
-	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell == ""
+	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell+f.prefix == ""
 }
 
 func (f *filterFlags) newFilter(tenant string, requestIDs []string) (filter *umbrav1.TaskFilter, err error) {
-	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, RequestIds: requestIDs}
+	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, RequestIds: requestIDs, RequestIdPrefix: f.prefix}
 	if err := taskfile.MergePairs(&filter.Labels, f.labels); err != nil {
 		return nil, newUsageError("--label: %w", err)
 	}

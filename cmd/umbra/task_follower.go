@@ -89,7 +89,7 @@ func (f *taskFollower) readTasks(ctx context.Context) ([]*umbrav1.Task, error) {
 			}
 		}
 	}
-	return mapTasks(len(f.tasks), func(i int) (*umbrav1.Task, error) {
+	return callConcurrently(len(f.tasks), func(i int) (*umbrav1.Task, error) {
 		if listed[i] != nil {
 			return listed[i], nil
 		}

@@ -4,13 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,9 +14,6 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/taskfile"
 )
-
-const taskSourceHelp = `A task comes from flags, or from YAML or JSON files whose keys are the flags' names. A file
-may hold many tasks, "-" is standard input, and flags override the files.`
 
 func newTaskSubmitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -65,12 +58,19 @@ func newTaskPlanCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		rejectedCount := 0
-		for index, request := range requests {
-			response, err := cluster.Tasks.PlanTask(command.Context(), &umbrav1.PlanTaskRequest{Tenant: cluster.tenant, Spec: request.Spec})
+		responses, err := callConcurrently(len(requests), func(index int) (*umbrav1.PlanTaskResponse, error) {
+			response, err := cluster.Tasks.PlanTask(command.Context(), &umbrav1.PlanTaskRequest{Tenant: cluster.tenant, Spec: requests[index].Spec})
 			if err != nil {
-				return addOrigin(request, err)
+				return nil, addOrigin(requests[index], err)
 			}
+			return response, nil
+		})
+		if err != nil {
+			return err
+		}
+		rejectedCount := 0
+		for index, response := range responses {
+			request := requests[index]
 			if response.Decision.GetOutcome() == umbrav1.Outcome_OUTCOME_REJECTED {
 				rejectedCount++
 			}
@@ -95,97 +95,6 @@ func newTaskPlanCommand() *cobra.Command {
 	return command
 }
 
-// addTaskSourceFlags adds a flag for each field of a task. The returned function
-// builds the tasks that the flags and the command's arguments describe.
-func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []string) ([]*taskfile.Task, error)) {
-	flags, fields := command.Flags(), taskfile.Fields()
-	flags.SortFlags = false
-	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-		if index := slices.IndexFunc(fields, func(field taskfile.Field) bool { return slices.Contains(field.Aliases, name) }); index >= 0 {
-			name = fields[index].Name
-		}
-		return pflag.NormalizedName(name)
-	})
-	paths := flags.StringArrayP("file", "f", nil, "task `file`, like a FILE argument")
-	fieldValues := make([][]string, len(fields))
-	for i, field := range fields {
-		addValue := func(value string) error {
-			if field.Kind == taskfile.Scalar || field.Kind == taskfile.Boolean {
-				fieldValues[i] = nil
-			}
-			fieldValues[i] = append(fieldValues[i], value)
-			return taskfile.NewTask(time.Now()).Set(field, value)
-		}
-		if field.Kind == taskfile.Boolean {
-			flags.BoolFunc(field.Name, field.Usage, addValue)
-		} else {
-			flags.Func(field.Name, field.Usage, addValue)
-		}
-	}
-	completeFlag(command, "priority", listEnumNames[umbrav1.Priority]()...)
-	return func(arguments []string) ([]*taskfile.Task, error) {
-		var jobCommand []string
-		if dash := command.ArgsLenAtDash(); dash >= 0 {
-			arguments, jobCommand = arguments[:dash], arguments[dash:]
-		}
-		tasks, err := readTaskFiles(command.InOrStdin(), append(*paths, arguments...))
-		if err != nil {
-			return nil, exitError{err, exitUsage}
-		}
-		originByID := map[string]string{}
-		for _, task := range tasks {
-			for i, values := range fieldValues {
-				if values != nil {
-					err = errors.Join(err, task.Set(fields[i], values...))
-				}
-			}
-			if len(jobCommand) > 0 {
-				task.SetCommand(jobCommand)
-			}
-			if err := errors.Join(err, task.Finish()); err != nil {
-				return nil, exitError{addOrigin(task, err), exitUsage}
-			}
-			if origin, ok := originByID[task.RequestID]; ok {
-				return nil, newUsageError("%s: the ID %q is also that of the task at %s", task.Origin, task.RequestID, origin)
-			}
-			originByID[task.RequestID] = task.Origin
-		}
-		return tasks, nil
-	}
-}
-
-// readTaskFiles returns one empty task if there is no file.
-func readTaskFiles(stdin io.Reader, paths []string) ([]*taskfile.Task, error) {
-	now := time.Now()
-	if len(paths) == 0 {
-		return []*taskfile.Task{taskfile.NewTask(now)}, nil
-	}
-	var tasks []*taskfile.Task
-	for _, path := range paths {
-		source := io.NopCloser(stdin)
-		if path != "-" {
-			var err error
-			if source, err = os.Open(path); err != nil {
-				return nil, fmt.Errorf("read the task file (a job's command goes after --): %w", err)
-			}
-		}
-		fileTasks, err := taskfile.Read(source, path, now)
-		source.Close()
-		if err != nil {
-			return nil, err
-		}
-		tasks = append(tasks, fileTasks...)
-	}
-	return tasks, nil
-}
-
-func addOrigin(task *taskfile.Task, err error) error {
-	if task.Origin == "" {
-		return err
-	}
-	return fmt.Errorf("%s: %w", task.Origin, err)
-}
-
 // submitTasks returns the tasks that the cluster acknowledged, and an error about the others.
 func submitTasks(ctx context.Context, cluster *connection, tasks []*taskfile.Task) ([]*umbrav1.Task, error) {
 	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
@@ -193,7 +102,7 @@ func submitTasks(ctx context.Context, cluster *connection, tasks []*taskfile.Tas
 		requests[i] = &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: task.Spec}
 	}
 	results, _ := cluster.SubmitMany(ctx, requests) // The error is also in the results that it affects.
-	return mapTasks(len(tasks), func(i int) (*umbrav1.Task, error) {
+	return callConcurrently(len(tasks), func(i int) (*umbrav1.Task, error) {
 		result := results[i]
 		if status.Code(result.Err) == codes.AlreadyExists && tasks[i].HasRelativeTimes() {
 			result = resubmitTask(ctx, cluster, tasks[i])

@@ -4,38 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 )
-
-const (
-	maxConcurrentCalls = 64
-	maxReportedErrors  = 10
-)
-
-// mapTasks calls fetch concurrently for each index below count. It returns the
-// tasks of the calls that succeeded, in order, and the first errors of the others.
-func mapTasks(count int, fetch func(index int) (*umbrav1.Task, error)) ([]*umbrav1.Task, error) {
-	tasks, errs := make([]*umbrav1.Task, count), make([]error, count)
-	var group sync.WaitGroup
-	for worker := range min(count, maxConcurrentCalls) {
-		group.Go(func() {
-			for i := worker; i < count; i += maxConcurrentCalls {
-				tasks[i], errs[i] = fetch(i)
-			}
-		})
-	}
-	group.Wait()
-	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
-	if len(errs) > maxReportedErrors {
-		errs = append(errs[:maxReportedErrors], fmt.Errorf("and %s", formatCount(len(errs)-maxReportedErrors, "more error")))
-	}
-	return slices.DeleteFunc(tasks, func(task *umbrav1.Task) bool { return task == nil }), errors.Join(errs...)
-}
 
 func newTaskCancelCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -51,7 +25,7 @@ func newTaskCancelCommand() *cobra.Command {
 			return err
 		}
 		selected = slices.DeleteFunc(selected, func(task *umbrav1.Task) bool { return client.IsFinished(task.State) })
-		cancelled, err := mapTasks(len(selected), func(i int) (*umbrav1.Task, error) {
+		cancelled, err := callConcurrently(len(selected), func(i int) (*umbrav1.Task, error) {
 			response, err := cluster.Tasks.CancelTask(command.Context(), &umbrav1.CancelTaskRequest{Tenant: cluster.tenant, RequestId: selected[i].RequestId})
 			return response.GetTask(), addTaskID("cancel", selected[i].RequestId, err)
 		})
@@ -65,7 +39,7 @@ func newTaskApprovalCommand(name, summary string, isApproved bool) *cobra.Comman
 		Use: name + " ID...", Short: summary, Args: cobra.MinimumNArgs(1), ValidArgsFunction: completeRequestIDs,
 		Example: "  umbra task list --outcome needs_approval\n  umbra task " + name + " --tenant korin-survey mosaic-17",
 		RunE: runConnected(connectAsApprover, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			tasks, err := mapTasks(len(arguments), func(i int) (*umbrav1.Task, error) {
+			tasks, err := callConcurrently(len(arguments), func(i int) (*umbrav1.Task, error) {
 				response, err := cluster.Tasks.ApproveTask(command.Context(),
 					&umbrav1.ApproveTaskRequest{Tenant: cluster.tenant, RequestId: arguments[i], Approved: isApproved})
 				return response.GetTask(), addTaskID(name, arguments[i], err)

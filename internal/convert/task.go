@@ -114,7 +114,9 @@ func ToStoreFilter(filter *umbrav1.TaskFilter, tenant string) (*storepb.TaskFilt
 	converted := &storepb.TaskFilter{
 		Tenant: tenant, Outcomes: filter.GetOutcomes(), Cell: filter.GetCell(),
 		Labels: c.checkLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
+		RequestIdPrefix: filter.GetRequestIdPrefix(),
 	}
+	c.CheckLength("filter.request_id_prefix", converted.RequestIdPrefix, MaxIdentifierBytes)
 	c.CheckLength("filter.cell", converted.Cell, MaxIdentifierBytes)
 	c.CheckCount("filter.outcomes", len(converted.Outcomes), maxListEntries)
 	c.CheckCount("filter.states", len(filter.GetStates()), maxListEntries)

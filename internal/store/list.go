@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,7 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	}
 	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		(filter.Tenant == "" || filter.Tenant == task.Tenant) &&
+		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
 		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&

@@ -34,7 +34,7 @@ func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
 	for _, requestID := range filter.RequestIds {
 		requestIDs = append(requestIDs, []byte(requestID))
 	}
-	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}}
+	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}}
 	for name, value := range filter.Labels {
 		groups = append(groups, [][]byte{[]byte(name)}, [][]byte{[]byte(value)})
 	}

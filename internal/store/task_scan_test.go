@@ -98,11 +98,12 @@ func TestTenantListEqualsTheSortedListOfAllTenants(t *testing.T) {
 			}
 		}
 	}
-	for _, statuses := range [][]ledgerpb.Status{nil, {pending}, {succeeded}} {
-		expected := slices.Sorted(slices.Values(listIDs(&storepb.TaskFilter{Statuses: statuses}, Page{Size: 1000})))
+	for _, filter := range []*storepb.TaskFilter{{}, {Statuses: []ledgerpb.Status{pending}}, {Statuses: []ledgerpb.Status{succeeded}}, {RequestIdPrefix: "1"}} {
+		expected := slices.Sorted(slices.Values(listIDs(filter, Page{Size: 1000})))
+		filter.Tenant = "a"
 		for _, pageSize := range []int{1, 7, len(expected), 1000} {
-			if actual := listIDs(&storepb.TaskFilter{Tenant: "a", Statuses: statuses}, Page{Size: pageSize}); len(expected) == 0 || !slices.Equal(actual, expected) {
-				t.Errorf("statuses %v, page size %d: request IDs = %q, expected %q", statuses, pageSize, actual, expected)
+			if actual := listIDs(filter, Page{Size: pageSize}); len(expected) == 0 || !slices.Equal(actual, expected) {
+				t.Errorf("filter %v, page size %d: request IDs = %q, expected %q", filter, pageSize, actual, expected)
 			}
 		}
 	}

@@ -33,7 +33,9 @@ type indexEntry struct {
 
 // scanTenant returns one page of the tasks of filter.Tenant that are in tables. A token is a key of the request index.
 func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
-	prefix := makeNameKey(tableRequests, filter.Tenant)
+	prefix := makeNameKey(tableRequests, filter.Tenant, filter.RequestIdPrefix)
+	// Without its terminator, a name is a prefix of the names that extend it.
+	prefix = prefix[:len(prefix)-1]
 	if len(page.Token) == 0 {
 		page.Token = prefix
 	} else if !bytes.HasPrefix(page.Token, prefix) {

@@ -1003,14 +1003,16 @@ func (x *ListDecisionsResponse) GetDecisions() []*Decision {
 type TaskFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For an operator, empty means every tenant.
-	Tenant        string            `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	States        []TaskState       `protobuf:"varint,2,rep,packed,name=states,proto3,enum=umbra.v1.TaskState" json:"states,omitempty"`
-	Outcomes      []Outcome         `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
-	Labels        map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Cell          string            `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	RequestIds    []string          `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenant     string            `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	States     []TaskState       `protobuf:"varint,2,rep,packed,name=states,proto3,enum=umbra.v1.TaskState" json:"states,omitempty"`
+	Outcomes   []Outcome         `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
+	Labels     map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cell       string            `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	RequestIds []string          `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	// With a tenant, a list reads only the tasks that have this prefix.
+	RequestIdPrefix string `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -1083,6 +1085,13 @@ func (x *TaskFilter) GetRequestIds() []string {
 		return x.RequestIds
 	}
 	return nil
+}
+
+func (x *TaskFilter) GetRequestIdPrefix() string {
+	if x != nil {
+		return x.RequestIdPrefix
+	}
+	return ""
 }
 
 type ListTasksRequest struct {
@@ -1467,7 +1476,7 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\x15ListDecisionsResponse\x120\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\xaa\x02\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\xd6\x02\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
@@ -1476,7 +1485,8 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2 .umbra.v1.TaskFilter.LabelsEntryR\x06labels\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
-	"requestIds\x1a9\n" +
+	"requestIds\x12*\n" +
+	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +

@@ -360,15 +360,16 @@ func (x *AuditEntry) GetRecord() *ledgerpb.AuditRecord {
 
 // TaskFilter selects the tasks that match every field that is set. It never selects a pointer.
 type TaskFilter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Statuses      []ledgerpb.Status      `protobuf:"varint,2,rep,packed,name=statuses,proto3,enum=umbra.ledger.Status" json:"statuses,omitempty"`
-	Outcomes      []v1.Outcome           `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Cell          string                 `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	RequestIds    []string               `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Statuses        []ledgerpb.Status      `protobuf:"varint,2,rep,packed,name=statuses,proto3,enum=umbra.ledger.Status" json:"statuses,omitempty"`
+	Outcomes        []v1.Outcome           `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
+	Labels          map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cell            string                 `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	RequestIds      []string               `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	RequestIdPrefix string                 `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -443,6 +444,13 @@ func (x *TaskFilter) GetRequestIds() []string {
 	return nil
 }
 
+func (x *TaskFilter) GetRequestIdPrefix() string {
+	if x != nil {
+		return x.RequestIdPrefix
+	}
+	return ""
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -475,7 +483,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xb2\x02\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xde\x02\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -484,7 +492,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2#.umbra.store.TaskFilter.LabelsEntryR\x06labels\x12\x12\n" +
 	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
-	"requestIds\x1a9\n" +
+	"requestIds\x12*\n" +
+	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"
