@@ -36,6 +36,11 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 			return nil, errOverloaded
 		}
 	}
+	requestCount := countAssumedRequests(info.FullMethod)
+	if err := s.gate.acquire(ctx, origin, requestCount, gateTimeout); err != nil {
+		return nil, err
+	}
+	defer s.gate.release(origin, requestCount)
 	response, err = handler(context.WithValue(ctx, callerKey{}, origin), request)
 	if code := status.Code(err); (code == codes.Canceled || code == codes.DeadlineExceeded) && ctx.Err() == nil {
 		// The caller is still waiting, so a shutdown or a timeout of the server's own ended the work.

@@ -90,6 +90,7 @@ type Server struct {
 	// platformRequests queues the platforms that wait for a shard.
 	platformRequests chan platformRequest
 
+	gate          submissionGate
 	callsInFlight atomic.Int64
 	tenantLimiter tenantLimiter
 	isDraining    atomic.Bool

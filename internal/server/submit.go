@@ -62,6 +62,7 @@ func (s *taskService) SubmitTaskBatch(ctx context.Context, batch *umbrav1.Submit
 	if err := checkBatchSize(batch); err != nil {
 		return nil, err
 	}
+	defer s.gate.recordBatchSize(getCaller(ctx), len(batch.Requests))()
 	submissions := s.decideRequests(ctx, batch.Requests, ignoreFinished)
 	if len(submissions) > 0 && submissions[0].err == nil {
 		s.setRoutingHint(ctx, &submissions[0])
@@ -124,6 +125,9 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		if err := window.Acquire(ctx, int64(len(batch.Requests))); err != nil {
 			return status.FromContextError(err).Err()
 		}
+		if err := s.gate.acquire(ctx, getCaller(ctx), len(batch.Requests), 0); err != nil {
+			return err
+		}
 		firstIndex := requestCount
 		requestCount += uint64(len(batch.Requests))
 		var answer chan<- *umbrav1.SubmitTasksResponse
@@ -134,10 +138,12 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		batches.Go(func() {
 			defer s.callsInFlight.Add(-1)
 			if answer != nil {
+				defer s.gate.release(getCaller(ctx), len(batch.Requests))
 				answer <- s.newOrderedResponse(s.decideRequests(ctx, batch.Requests, ignoreFinished))
 				return
 			}
 			s.decideRequests(ctx, batch.Requests, func(finished []*submission) {
+				s.gate.release(getCaller(ctx), len(finished))
 				response := s.newUnorderedResponse(finished, firstIndex)
 				queueAnswer() <- response
 			})
