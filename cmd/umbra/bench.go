@@ -67,6 +67,7 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.StringVar((*string)(&options.Protocol), "protocol", string(bench.ProtocolStream), "stream, unary or json")
 	flags.IntVar(&options.ConnectionCount, "connections", 4, "number of clients, each with its own connections and a stream for each shard")
 	flags.Var(newDurationValue(&options.RetryDelay), "retry-delay", "wait before a refused streamed request is sent again")
+	flags.IntVar(&options.MaxOutstanding, "max-outstanding", load.DefaultMaxOutstanding, "skip due requests while this many have no answer")
 	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
 	flags.Var(newFractionValue(&options.PinnedShare), "pinned", "share of the tasks that name one platform")
 	flags.Var(newWattsValue(&options.MeanPowerWatts), "job-power", "mean power of a job")

@@ -71,7 +71,7 @@ func (r *Recorder) findWindow(request *Request) *window {
 }
 
 // admitRequests counts the requests, and reports whether to send them.
-func (r *Recorder) admitRequests(requests []*Request) bool {
+func (r *Recorder) admitRequests(requests []*Request, maxOutstanding int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, request := range requests {
@@ -79,7 +79,7 @@ func (r *Recorder) admitRequests(requests []*Request) bool {
 			window.requestCount++
 		}
 	}
-	if r.outstanding >= maxOutstandingRequests {
+	if r.outstanding >= maxOutstanding {
 		return false
 	}
 	r.outstanding += len(requests)

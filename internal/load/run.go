@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -13,8 +14,8 @@ import (
 const (
 	// drainTimeout is how long requests may stay unanswered after the last one was due.
 	drainTimeout = 10 * time.Second
-	// maxOutstandingRequests bounds the generator's memory. Beyond it, a request is not sent, and counts as unanswered.
-	maxOutstandingRequests = 1 << 18
+	// DefaultMaxOutstanding bounds the generator's memory.
+	DefaultMaxOutstanding = 1 << 18
 	// A sender above pacedRate wakes once per pacingInterval, not for each request. The wait counts as latency.
 	pacedRate      = 2000
 	pacingInterval = 2 * time.Millisecond
@@ -32,12 +33,15 @@ type Phase struct {
 	// Warmup precedes Duration, and is not measured.
 	Warmup, Duration time.Duration
 	Seed             uint64
+	// While MaxOutstanding requests have no answer, a due one is not sent, and counts as unanswered.
+	// 0 selects DefaultMaxOutstanding. A low value measures saturation without overload.
+	MaxOutstanding int
 }
 
 // Validate returns an error that names the value that is out of range.
 func (p Phase) Validate() error {
-	if !(p.Rate > 0 && p.Rate <= 1e8) || p.Duration <= 0 || p.Warmup < 0 {
-		return errors.New("the rate must be from 0 to 100,000,000, the duration positive, and the warmup not negative")
+	if !(p.Rate > 0 && p.Rate <= 1e8) || p.Duration <= 0 || p.Warmup < 0 || p.MaxOutstanding < 0 {
+		return errors.New("the rate must be from 0 to 100,000,000, the duration positive, and the warmup and the outstanding requests not negative")
 	}
 	return p.Workload.Validate()
 }
@@ -64,7 +68,7 @@ func Run(ctx context.Context, phase Phase, senders []Sender) (*Result, error) {
 				for ; !next.After(now) && next.Before(end) && len(requests) < MaxBatchRequests; next = next.Add(drawGap()) {
 					requests = append(requests, new(generator.drawRequest(random, next)))
 				}
-				if recorder.admitRequests(requests) {
+				if recorder.admitRequests(requests, cmp.Or(phase.MaxOutstanding, DefaultMaxOutstanding)) {
 					send(requests, recorder)
 				}
 				if rate >= pacedRate && len(requests) < MaxBatchRequests {
