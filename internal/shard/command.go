@@ -14,6 +14,8 @@ const (
 	// maxQueueTime is how long a tenant's command may wait, in milliseconds.
 	// After that its client is better served by an overload refusal.
 	maxQueueTime = 1000
+	// maxTickDelay is how long the planner's own work may wait for control commands, in milliseconds.
+	maxTickDelay = 300
 	// A class's turn ends after maxTurnCommands, even if the clock stands still.
 	maxTurnCommands = 1024
 )
@@ -90,16 +92,27 @@ func (c *Core) hasRoom(class commandClass) bool {
 func (c *Core) runQueues() error {
 	for class := range classCount {
 		if class == classReport && c.hasRoom(class) {
-			if now := c.getTime(); c.planner.NextWakeTime() <= now {
-				c.planner.Tick(now)
-				c.collectChanges()
-			}
+			c.tickPlanner()
 		}
 		if err := c.runQueue(class); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// tickPlanner lets a cut of many cells commit before the re-placement that it causes.
+func (c *Core) tickPlanner() {
+	now := c.getTime()
+	if c.queues[classControl].length > 0 && now < c.tickDeadline {
+		return
+	}
+	if c.planner.NextWakeTime() <= now {
+		c.planner.Tick(now)
+		c.collectChanges()
+	} else {
+		c.tickDeadline = now + maxTickDelay
+	}
 }
 
 // runQueue executes the class's commands for one time slice.

@@ -95,8 +95,10 @@ type Core struct {
 	sessions sessionTable
 
 	lastMaintenanceTime int64
-	stats               Stats
-	prefetchSink        prefetch.Sink
+	// tickDeadline is maxTickDelay after the planner last had no work due.
+	tickDeadline int64
+	stats        Stats
+	prefetchSink prefetch.Sink
 }
 
 // NewCore loads the live records from records. Call SetLog before any other method.
