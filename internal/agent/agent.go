@@ -72,11 +72,13 @@ type agent struct {
 	sensor      *sensor
 	metrics     *metrics
 	timers      timerQueue
+	threads     *threadGovernor
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
 
-// Run serves the cells until ctx ends, and then stops their jobs. It closes config.Listener.
+// Run serves the cells until ctx ends, and then stops their jobs. It closes
+// config.Listener, and adjusts the GOMAXPROCS of the process.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	identity := config.Credentials.Identity()
@@ -95,7 +97,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.exits, err = openExitLog(config.DataDirectory, config.Injector); err != nil {
 		return err
 	}
-	a.sensor, a.timers.changed = newSensor(a), newSignal()
+	a.sensor, a.timers.changed, a.threads = newSensor(a), newSignal(), newThreadGovernor(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
 	}

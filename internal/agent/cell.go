@@ -143,6 +143,7 @@ func (c *cell) StartOperation(operation *core.Operation) {
 	c.cancels[operation] = cancel
 	c.agent.goroutines.Go(func() {
 		defer cancel()
+		defer c.agent.threads.beginWork(operation.DataBytes)()
 		startedAt := time.Now()
 		result := c.runOperation(ctx, operation)
 		c.recordOperation(ctx, operation, result, time.Since(startedAt))

@@ -42,10 +42,12 @@ const (
 type exitLog struct {
 	path     string
 	injector *fault.Injector
-	changed  signal
+	// due fires once the oldest unwritten exit may be exitSaveDelay old. It is stopped while no exit is pending.
+	due *time.Timer
 
-	mutex   sync.Mutex
-	pending map[exitKey]pendingExit
+	mutex    sync.Mutex
+	isDueSet bool
+	pending  map[exitKey]pendingExit
 	// recordCount counts the records in the file, and is -1 if the file must be rewritten.
 	// Only flush uses it.
 	recordCount int
@@ -64,7 +66,7 @@ type pendingExit struct {
 
 func openExitLog(directory string, injector *fault.Injector) (*exitLog, error) {
 	l := &exitLog{
-		path: filepath.Join(directory, exitLogName), injector: injector, changed: newSignal(),
+		path: filepath.Join(directory, exitLogName), injector: injector, due: time.NewTimer(exitSaveDelay),
 		pending: map[exitKey]pendingExit{}, recordCount: -1,
 	}
 	encoded, err := os.ReadFile(l.path)
@@ -116,31 +118,37 @@ func (l *exitLog) groupByCell() map[string][]*ledgerpb.ExitReport {
 func (l *exitLog) saveExit(cell string, exit *ledgerpb.ExitReport) {
 	entry := pendingExit{exit: exit, savedAt: time.Now()}
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.pending[exitKey{cell, exit.Instance.TaskId}] = entry
-	l.mutex.Unlock()
-	l.changed.notify()
+	l.scheduleFlushLocked()
+}
+
+func (l *exitLog) scheduleFlushLocked() {
+	if !l.isDueSet {
+		l.isDueSet = true
+		l.due.Reset(exitSaveDelay)
+	}
 }
 
 func (l *exitLog) forgetExit(cell string, taskID uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	delete(l.pending, exitKey{cell, taskID})
+	if delete(l.pending, exitKey{cell, taskID}); len(l.pending) == 0 {
+		l.isDueSet = false
+		l.due.Stop()
+	}
 }
 
 func (l *exitLog) run(ctx context.Context, logger *slog.Logger) {
 	for {
 		select {
-		case <-l.changed:
+		case <-l.due.C:
 		case <-ctx.Done():
-			return
-		}
-		if !sleep(ctx, exitSaveDelay) {
 			return
 		}
 		if err := l.flush(exitSaveDelay); err != nil {
 			logger.Warn("save exits", "error", err)
-			l.changed.notify()
-			sleep(ctx, 10*exitSaveDelay)
+			l.due.Reset(10 * exitSaveDelay)
 		}
 	}
 }
@@ -182,10 +190,11 @@ func (l *exitLog) flush(minAge time.Duration) error {
 func (l *exitLog) takeUnwritten(minAge time.Duration) (reports []*ledgerpb.Report, isRewrite bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.isDueSet = false
 	isRewrite = l.recordCount < 0 || l.recordCount > 2*len(l.pending)+minObsoleteExits
 	for key, entry := range l.pending {
 		if time.Since(entry.savedAt) < minAge {
-			l.changed.notify()
+			l.scheduleFlushLocked()
 		} else if isRewrite || !entry.isWritten {
 			entry.isWritten = true
 			l.pending[key] = entry

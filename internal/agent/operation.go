@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
@@ -93,6 +94,30 @@ func (c *cell) findSnapshot(id checkpoint.ObjectID, content *ledgerpb.Content) (
 		return snapshot, err
 	}
 	return snapshot, matchSnapshot(snapshot, content)
+}
+
+// captureAndSendParts is Store.Capture, except that it copies each part of a pre-copy along
+// the operation's chain meanwhile. It leaves failures to the replication that follows.
+func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operation, request checkpoint.CaptureRequest, result *core.Result) (checkpoint.Snapshot, error) {
+	if operation.PartCount <= 1 {
+		return c.store.Capture(ctx, request)
+	}
+	parts := make(chan checkpoint.Version, operation.PartCount)
+	request.PartCount, request.OnPart = operation.PartCount, func(version checkpoint.Version) { parts <- version }
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for version := range parts {
+			part := *operation
+			part.Content = &ledgerpb.Content{Epoch: version.Epoch, Sequence: version.Sequence}
+			sent, _ := c.replicate(ctx, &part)
+			if result.BytesSent += sent.BytesSent; len(sent.Receipts) < len(part.Cells) {
+				return
+			}
+		}
+	})
+	defer sender.Wait()
+	defer close(parts)
+	return c.store.Capture(ctx, request)
 }
 
 func (c *cell) replicate(ctx context.Context, operation *core.Operation) (core.Result, error) {

@@ -32,6 +32,7 @@ type sensor struct {
 
 	mutex            sync.Mutex
 	backplaneAddress string
+	backplaneKey     []byte
 	changedCells     []*cell
 	events           []*umbrav1.JobEvent
 }
@@ -40,10 +41,10 @@ func newSensor(a *agent) *sensor {
 	return &sensor{agent: a, queued: newSignal(), readings: map[*cell]core.Reading{}}
 }
 
-func (s *sensor) getBackplaneAddress() string {
+func (s *sensor) getBackplane() (address string, key []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.backplaneAddress
+	return s.backplaneAddress, s.backplaneKey
 }
 
 func (s *sensor) queueDraw(c *cell, draw core.Draw) {
@@ -118,7 +119,7 @@ func (s *sensor) runStream() (wasAttached bool, err error) {
 		}
 		if !wasAttached {
 			s.mutex.Lock()
-			s.backplaneAddress = response.BackplaneAddress
+			s.backplaneAddress, s.backplaneKey = response.BackplaneAddress, response.BackplaneKey
 			s.mutex.Unlock()
 		}
 		for _, reading := range response.Readings {

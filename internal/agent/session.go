@@ -21,6 +21,9 @@ import (
 const (
 	// silenceTimeout ends a session whose leader has missed several heartbeats.
 	silenceTimeout = 3 * agentpb.HeartbeatInterval
+	// After heartbeatSilence milliseconds without a request, the next response is answered
+	// with an empty one. A heartbeat on a timer of its own would double an idle agent's wake-ups.
+	heartbeatSilence = 300
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
 	// A lost session is reopened after electionDelay and a random part of
@@ -47,6 +50,8 @@ type session struct {
 	// isConnected holds once a leader has answered on the current stream.
 	isConnected bool
 	queued      signal
+	// sentAt is the time of the last request.
+	sentAt atomic.Int64
 
 	mutex   sync.Mutex
 	reports []*agentpb.NumberedReport
@@ -194,24 +199,24 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if response.Redirect != nil {
 			return response.Redirect.Address, nil
 		}
+		if s.agent.getTime()-s.sentAt.Load() >= heartbeatSilence {
+			s.queued.notify()
+		}
 		watchdog.Reset(silenceTimeout)
 	}
 }
 
 // sendRequests runs until the stream fails, which its receiver also observes.
 func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_OpenSessionClient) {
-	heartbeat := time.NewTimer(agentpb.HeartbeatInterval)
-	defer heartbeat.Stop()
 	for {
 		request := s.takeRequest()
 		if stream.Send(request) != nil {
 			return
 		}
-		heartbeat.Reset(agentpb.HeartbeatInterval)
+		s.sentAt.Store(s.agent.getTime())
 		delayNextBatch(len(request.Reports))
 		select {
 		case <-s.queued:
-		case <-heartbeat.C:
 		case <-ctx.Done():
 			return
 		}

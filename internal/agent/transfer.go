@@ -19,14 +19,6 @@ const (
 	scheduleTimeout = 3 * time.Second
 )
 
-// acceptedTransfer is what the authorization of one connection has granted.
-type acceptedTransfer struct {
-	route  peer.Route
-	access checkpoint.Access
-}
-
-type acceptedTransferKey struct{}
-
 func (a *agent) acceptTransfers() {
 	defer context.AfterFunc(a.ctx, func() { a.Listener.Close() })()
 	listener := a.Injector.WrapListener(a.Listener)
@@ -58,11 +50,14 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 		connection.Close()
 		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
 	}
-	accepted := &acceptedTransfer{route: route}
-	err = c.transport.Accept(context.WithValue(a.ctx, acceptedTransferKey{}, accepted), route.SourceCell, meteredConnection{a.Injector.WrapTransfer(connection), c})
+	return c.transport.Accept(a.ctx, route.SourceCell, meteredConnection{a.Injector.WrapTransfer(connection), c})
+}
+
+// endTransfer follows each transfer that authorizeTransfer has allowed.
+func (c *cell) endTransfer(access checkpoint.Access, err error) {
 	c.update(func(int64) {
-		switch id := uint64(accepted.access.Object); {
-		case accepted.access.Write:
+		switch id := uint64(access.Object); {
+		case access.Write:
 			c.core.EndPush(id)
 		case errors.Is(err, checkpoint.ErrCorrupt):
 			c.core.SuspectObject(id)
@@ -70,16 +65,17 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 			c.core.RecheckObject(id)
 		}
 	})
-	return err
 }
 
 // authorizeTransfer waits briefly for a schedule that allows the access.
-func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) (grant uint64, err error) {
-	accepted := ctx.Value(acceptedTransferKey{}).(*acceptedTransfer)
-	id, peerCell := uint64(access.Object), accepted.route.SourceCell
+func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) (checkpoint.Permit, error) {
+	id, peerCell := uint64(access.Object), access.Peer
 	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout)
 	defer cancel()
-	err = c.waitUntil(ctx, func() bool {
+	var grant uint64
+	var byteCount int64
+	err := c.waitUntil(ctx, func() bool {
+		byteCount = c.core.GetDataBytes(id)
 		if access.Write {
 			grant = c.core.BeginPush(id, peerCell)
 			return grant != 0
@@ -87,10 +83,13 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 		return c.core.MayRead(id, peerCell)
 	})
 	if err != nil {
-		return 0, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
+		return checkpoint.Permit{}, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
 	}
-	accepted.access = access
-	return grant, nil
+	endWork := c.agent.threads.beginWork(byteCount)
+	return checkpoint.Permit{Grant: grant, OnEnded: func(err error) {
+		c.endTransfer(access, err)
+		endWork()
+	}}, nil
 }
 
 // recordReceived runs before the receipt is sent. A move's target holds back that
@@ -98,14 +97,14 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	c.update(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
-	if _, hasLabel := readLabel(snapshot); !hasLabel {
+	if _, hasLabel := readLabel(snapshot); !hasLabel && !snapshot.IsPart() {
 		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.core.IsPreparing(uint64(snapshot.Object)) }) // It fails only at shutdown.
 	}
 }
 
 // dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.
 func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, error) {
-	proxyAddress := c.agent.sensor.getBackplaneAddress()
+	proxyAddress, proxyKey := c.agent.sensor.getBackplane()
 	address := proxyAddress
 	if address == "" {
 		var err error
@@ -118,7 +117,7 @@ func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, 
 		return nil, err
 	}
 	if proxyAddress != "" {
-		if err := backplane.Handshake(ctx, raw, c.name, target.Name); err != nil {
+		if err := backplane.Handshake(ctx, raw, proxyKey, c.name, target.Name); err != nil {
 			raw.Close()
 			return nil, err
 		}

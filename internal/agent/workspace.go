@@ -115,6 +115,9 @@ func (w *workspace) prepare(ctx context.Context, operation *core.Operation) erro
 // copyInputs stages the task's inputs. It outlasts a failover or an outage of the servers.
 func (w *workspace) copyInputs(ctx context.Context, task *ledgerpb.Task) error {
 	c := w.cell
+	if task.Spec.Exec == nil && len(task.Spec.Inputs) == 0 {
+		return nil
+	}
 	if err := os.MkdirAll(w.job.InputDirectory, 0o700); err != nil {
 		return err
 	}
@@ -179,13 +182,8 @@ func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Co
 		// The move failed and the task starts from nothing, so what was prepared is void.
 		err = checkpoint.RemoveTree(w.directory)
 	}
-	for _, directory := range []string{
-		w.job.StateDirectory, w.job.ScratchDirectory,
-		filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName), filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName),
-	} {
-		err = errors.Join(err, os.MkdirAll(directory, 0o700))
-	}
-	return restored, err
+	outputDirectory := filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName)
+	return restored, errors.Join(err, os.MkdirAll(w.job.StateDirectory, 0o700), os.MkdirAll(outputDirectory, 0o700))
 }
 
 // capture stores a version of the directories. It fills in result even if it fails.
@@ -233,7 +231,7 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 	}); err != nil {
 		return err
 	}
-	snapshot, err := c.store.Capture(ctx, request)
+	snapshot, err := c.captureAndSendParts(ctx, operation, request, result)
 	if errors.Is(err, os.ErrPermission) && task.Spec.Exec != nil {
 		return fmt.Errorf("%w: %w", driver.ErrJobFailed, err) // The job has made one of its files unreadable.
 	} else if err != nil {

@@ -1,13 +1,19 @@
 // Package backplane simulates the platforms' backplanes with a TCP proxy that
 // caps and meters the transfers between cells.
 //
-// A client sends the line "UMBRA-BACKPLANE/1 SOURCE TARGET". The proxy connects
-// to the target cell and answers "OK", or "ERROR" and a message. After that it
-// relays bytes in both directions, so cells authenticate each other end to end.
+// The proxy sends a line with a random challenge. The client answers with the line
+// "UMBRA-BACKPLANE/1 SOURCE TARGET PROOF", where PROOF is an HMAC of the challenge
+// and the names under the source cell's key. The proxy connects to the target cell
+// and answers "OK", or "ERROR" and a message. After that it relays bytes in both
+// directions, the client's first, so cells authenticate each other end to end.
 package backplane
 
 import (
+	"bufio"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -22,27 +28,17 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
-// Dial connects sourceCell, the caller, to the transfer address of targetCell
-// through the proxy at proxyAddress. Bytes may flow in either direction.
-func Dial(ctx context.Context, proxyAddress, sourceCell, targetCell string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", proxyAddress)
-	if err == nil {
-		if err = Handshake(ctx, connection, sourceCell, targetCell); err == nil {
-			return connection, nil
-		}
-		connection.Close()
-	}
-	return nil, fmt.Errorf("connect %s to %s through the backplane: %w", sourceCell, targetCell, err)
-}
-
-// Handshake is the second half of Dial, for a caller that connects to the proxy
-// itself. After an error, the caller must close the connection.
-func Handshake(ctx context.Context, connection net.Conn, sourceCell, targetCell string) error {
+// Handshake asks the proxy on connection to connect sourceCell, whose key the
+// caller has, to targetCell. After an error, the caller must close the connection.
+func Handshake(ctx context.Context, connection net.Conn, key []byte, sourceCell, targetCell string) error {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	stop := context.AfterFunc(ctx, func() { connection.Close() })
 	var reply string
-	_, err := fmt.Fprintf(connection, "%s %s %s\n", protocolName, sourceCell, targetCell)
+	challenge, err := readLine(connection)
+	if err == nil {
+		_, err = fmt.Fprintln(connection, protocolName, sourceCell, targetCell, computeProof(key, challenge, sourceCell, targetCell))
+	}
 	if err == nil {
 		reply, err = readLine(connection)
 	}
@@ -57,16 +53,14 @@ func Handshake(ctx context.Context, connection net.Conn, sourceCell, targetCell 
 	return nil
 }
 
-// readLine reads one byte at a time, so that it consumes nothing after the line.
+func computeProof(key []byte, challenge, sourceCell, targetCell string) string {
+	mac := hmac.New(sha256.New, key)
+	fmt.Fprintln(mac, challenge, sourceCell, targetCell)
+	return hex.EncodeToString(mac.Sum(nil))
+}
+
+// readLine reads a line, after which the peer must send nothing until it has an answer.
 func readLine(source io.Reader) (string, error) {
-	line := make([]byte, maxLineBytes)
-	for length := range line {
-		if _, err := io.ReadFull(source, line[length:length+1]); err != nil {
-			return "", err
-		}
-		if line[length] == '\n' {
-			return string(line[:length]), nil
-		}
-	}
-	return "", fmt.Errorf("the handshake line is longer than %d bytes", maxLineBytes)
+	line, err := bufio.NewReaderSize(source, maxLineBytes).ReadSlice('\n')
+	return strings.TrimSuffix(string(line), "\n"), err
 }

@@ -1,13 +1,17 @@
 package backplane
 
 import (
+	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -18,8 +22,7 @@ const (
 	// a short message waits little behind bulk transfers.
 	sliceDuration = 5 * time.Millisecond
 	maxSliceBytes = 256 << 10
-	// idleBufferBytes is all the memory that a direction of an idle connection holds.
-	idleBufferBytes = 2 << 10
+	minSliceBytes = 2 << 10
 	// burstDuration lets a relay that was descheduled catch up.
 	burstDuration = 50 * time.Millisecond
 	// acceptRetryDelay follows an error of Accept, such as a lack of file descriptors.
@@ -31,6 +34,8 @@ type Endpoint struct {
 	CellIndex, PlatformIndex int
 	// Address is where the cell accepts transfers, or empty if it has registered none.
 	Address string
+	// Key authenticates the cell as a source. It is empty while the cell has no agent.
+	Key []byte
 }
 
 // Fleet resolves cell names and meters transfers. It must be safe for concurrent use.
@@ -51,7 +56,7 @@ type Proxy struct {
 // NewProxy returns a proxy that caps each of platformCount backplanes at bitsPerSecond.
 func NewProxy(fleet Fleet, platformCount int, bitsPerSecond float64) *Proxy {
 	bytesPerSecond := bitsPerSecond / 8
-	proxy := &Proxy{fleet: fleet, sliceBytes: int(min(max(bytesPerSecond*sliceDuration.Seconds(), idleBufferBytes), maxSliceBytes))}
+	proxy := &Proxy{fleet: fleet, sliceBytes: int(min(max(bytesPerSecond*sliceDuration.Seconds(), minSliceBytes), maxSliceBytes))}
 	proxy.buffers.New = func() any { return new(make([]byte, proxy.sliceBytes)) }
 	burstBytes := max(proxy.sliceBytes, int(bytesPerSecond*burstDuration.Seconds()))
 	for range platformCount {
@@ -60,7 +65,7 @@ func NewProxy(fleet Fleet, platformCount int, bitsPerSecond float64) *Proxy {
 	return proxy
 }
 
-// Serve relays the connections of listener until ctx ends, and then closes them and the listener.
+// Serve relays the connections of a TCP listener until ctx ends, and then closes them and the listener.
 func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var connections sync.WaitGroup
@@ -73,11 +78,11 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connections.Go(func() { p.serveConnection(ctx, connection) })
+		connections.Go(func() { p.serveConnection(ctx, connection.(*net.TCPConn)) })
 	}
 }
 
-func (p *Proxy) serveConnection(ctx context.Context, client net.Conn) {
+func (p *Proxy) serveConnection(ctx context.Context, client *net.TCPConn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { client.Close() })
@@ -93,30 +98,36 @@ func (p *Proxy) serveConnection(ctx context.Context, client net.Conn) {
 	if _, err := fmt.Fprintln(client, "OK"); err != nil {
 		return
 	}
-	relay := func(reader, writer net.Conn, source, target Endpoint) {
+	relay := func(reader, writer *net.TCPConn, source, target Endpoint) {
 		// The end of one direction is passed on, and leaves the other open.
-		err := p.copyBytes(ctx, reader, writer, source, target)
-		if tcp, ok := writer.(*net.TCPConn); !errors.Is(err, io.EOF) || !ok || tcp.CloseWrite() != nil {
+		if err := p.copyBytes(ctx, reader, writer, source, target); !errors.Is(err, io.EOF) || writer.CloseWrite() != nil {
 			cancel()
 		}
 	}
 	var reverse sync.WaitGroup
-	reverse.Go(func() { relay(server, client, target, source) })
-	relay(client, server, source, target)
+	reverse.Go(func() { relay(server.(*net.TCPConn), client, target, source) })
+	relay(client, server.(*net.TCPConn), source, target)
 	reverse.Wait()
 }
 
 func (p *Proxy) connectTarget(ctx context.Context, client net.Conn) (source, target Endpoint, server net.Conn, err error) {
+	challenge := rand.Text()
+	if _, err := fmt.Fprintln(client, challenge); err != nil {
+		return source, target, nil, err
+	}
 	line, err := readLine(client)
 	if err != nil {
 		return source, target, nil, err
 	}
 	words := strings.Fields(line)
-	if len(words) != 3 || words[0] != protocolName {
-		return source, target, nil, fmt.Errorf("expected the line %q", protocolName+" SOURCE TARGET")
+	if len(words) != 4 || words[0] != protocolName {
+		return source, target, nil, fmt.Errorf("expected the line %q", protocolName+" SOURCE TARGET PROOF")
 	}
 	if source, err = p.fleet.ResolveCell(words[1]); err != nil {
 		return source, target, nil, err
+	}
+	if len(source.Key) == 0 || !hmac.Equal([]byte(words[3]), []byte(computeProof(source.Key, challenge, words[1], words[2]))) {
+		return source, target, nil, fmt.Errorf("the caller does not have the key of cell %s", words[1])
 	}
 	if target, err = p.fleet.ResolveCell(words[2]); err != nil {
 		return source, target, nil, err
@@ -129,35 +140,36 @@ func (p *Proxy) connectTarget(ctx context.Context, client net.Conn) (source, tar
 }
 
 // copyBytes forwards one direction until an error, which is io.EOF at its end.
-// It borrows a large buffer only while reads fill the current one.
-func (p *Proxy) copyBytes(ctx context.Context, reader io.Reader, writer io.Writer, source, target Endpoint) error {
-	forwardSlice := func(buffer []byte) (isFull bool, err error) {
-		byteCount, readError := reader.Read(buffer)
-		if byteCount > 0 {
-			if err := p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err != nil {
-				return false, err
-			}
-			if _, err := writer.Write(buffer[:byteCount]); err != nil {
-				return false, err
-			}
+func (p *Proxy) copyBytes(ctx context.Context, reader, writer *net.TCPConn, source, target Endpoint) error {
+	socket, err := reader.SyscallConn()
+	for err == nil {
+		var buffer *[]byte
+		var byteCount int
+		if buffer, byteCount, err = p.readSlice(socket); err != nil {
+			break
+		}
+		if err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err == nil {
+			byteCount, err = writer.Write((*buffer)[:byteCount])
 			p.fleet.RecordTransfer(source.CellIndex, target.CellIndex, byteCount)
 		}
-		return byteCount == len(buffer) && readError == nil, readError
+		p.buffers.Put(buffer)
 	}
-	idleBuffer := make([]byte, idleBufferBytes)
-	for {
-		isFull, err := forwardSlice(idleBuffer)
-		if isFull {
-			buffer := p.buffers.Get().(*[]byte)
-			for isFull {
-				isFull, err = forwardSlice(*buffer)
-			}
+	return err
+}
+
+// readSlice takes a buffer from the pool only once there is data, so an idle connection holds none.
+func (p *Proxy) readSlice(socket syscall.RawConn) (buffer *[]byte, byteCount int, err error) {
+	waitErr := socket.Read(func(descriptor uintptr) (isDone bool) {
+		buffer = p.buffers.Get().(*[]byte)
+		if byteCount, err = syscall.Read(int(descriptor), *buffer); byteCount <= 0 {
 			p.buffers.Put(buffer)
 		}
-		if err != nil {
-			return err
-		}
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	if byteCount <= 0 || waitErr != nil {
+		return nil, 0, cmp.Or(waitErr, err, io.EOF)
 	}
+	return buffer, byteCount, nil
 }
 
 func (p *Proxy) waitForBandwidth(ctx context.Context, sourcePlatform, targetPlatform, byteCount int) error {

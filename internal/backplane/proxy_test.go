@@ -18,14 +18,18 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
-// testFleet has the cells a0, a1, b0 and c0, on the platforms a, b and c. Only c0 has no address.
+// testFleet has the cells a0, a1, b0 and c0, on the platforms a, b and c. Only c0 has no address,
+// and only b0 has no key. Another cell's key is its name.
 type testFleet struct {
 	proxyAddress, cellAddress string
 	byteCounts                [4][4]atomic.Int64
 }
 
 func (f *testFleet) ResolveCell(name string) (Endpoint, error) {
-	endpoint, ok := map[string]Endpoint{"a0": {0, 0, f.cellAddress}, "a1": {1, 0, f.cellAddress}, "b0": {2, 1, f.cellAddress}, "c0": {3, 2, ""}}[name]
+	endpoint, ok := map[string]Endpoint{
+		"a0": {0, 0, f.cellAddress, []byte("a0")}, "a1": {1, 0, f.cellAddress, []byte("a1")},
+		"b0": {2, 1, f.cellAddress, nil}, "c0": {3, 2, "", []byte("c0")},
+	}[name]
 	if !ok {
 		return Endpoint{}, fmt.Errorf("unknown cell %q", name)
 	}
@@ -64,9 +68,18 @@ func startFleet(t testing.TB, bitsPerSecond float64, handle func(net.Conn)) *tes
 	return fleet
 }
 
+func (f *testFleet) dialCell(t testing.TB, key, source, target string) (net.Conn, error) {
+	connection, err := net.Dial("tcp", f.proxyAddress)
+	if err != nil {
+		return nil, err
+	}
+	t.Cleanup(func() { connection.Close() })
+	return connection, Handshake(t.Context(), connection, []byte(key), source, target)
+}
+
 // exchange sends payload, ends that direction, and returns what the target sends.
 func (f *testFleet) exchange(t testing.TB, source, target string, payload []byte, repeatCount int) []byte {
-	connection, err := Dial(t.Context(), f.proxyAddress, source, target)
+	connection, err := f.dialCell(t, source, source, target)
 	if err != nil {
 		t.Error(err)
 		return nil
@@ -97,8 +110,8 @@ func discardBytes(connection net.Conn) {
 
 func TestProxyRelaysAndMetersBothDirections(t *testing.T) {
 	fleet := startFleet(t, 10e9, func(connection net.Conn) {
-		fmt.Fprint(connection, "greeting ")
 		received, _ := io.ReadAll(connection)
+		fmt.Fprint(connection, "greeting ")
 		_, _ = connection.Write(received)
 	})
 	payload := make([]byte, 3<<20)
@@ -134,8 +147,17 @@ func TestProxyRelaysOnlyToRegisteredCells(t *testing.T) {
 	for _, test := range [][3]string{
 		{"a0", "c0", "cell c0 has no agent"}, {"a0", fleet.cellAddress, "unknown cell"}, {"z9", "a0", "unknown cell"}, {"a0", "", "expected the line"},
 	} {
-		if _, err := Dial(t.Context(), fleet.proxyAddress, test[0], test[1]); err == nil || !strings.Contains(err.Error(), test[2]) {
+		if _, err := fleet.dialCell(t, test[0], test[0], test[1]); err == nil || !strings.Contains(err.Error(), test[2]) {
 			t.Errorf("Dial(%q, %q) error = %v, expected %q", test[0], test[1], err, test[2])
+		}
+	}
+}
+
+func TestProxyRefusesSourceWithoutItsKey(t *testing.T) {
+	fleet := startFleet(t, 1e9, func(net.Conn) { t.Error("the proxy connected to the cell") })
+	for _, test := range [][2]string{{"a1", "a0"}, {"", "a0"}, {"", "b0"}} {
+		if _, err := fleet.dialCell(t, test[0], test[1], "a1"); err == nil || !strings.Contains(err.Error(), "does not have the key") {
+			t.Errorf("key=%q source=%s: error = %v, expected a refusal of the key", test[0], test[1], err)
 		}
 	}
 }
@@ -145,7 +167,7 @@ func TestHandshakeEndsWithItsContext(t *testing.T) {
 	defer silentPeer.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	if err := Handshake(ctx, connection, "a0", "a1"); err != context.DeadlineExceeded { //nolint:errorlint // The error is not wrapped.
+	if err := Handshake(ctx, connection, nil, "a0", "a1"); err != context.DeadlineExceeded { //nolint:errorlint // The error is not wrapped.
 		t.Errorf("Handshake error = %v, expected %v", err, context.DeadlineExceeded)
 	}
 }

@@ -16,6 +16,9 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
+// blockBytes is what a worker reads, hashes and writes at a time.
+const blockBytes = 256 << 10
+
 // CaptureRequest describes a version to create from local directories.
 type CaptureRequest struct {
 	Object  ObjectID
@@ -32,6 +35,10 @@ type CaptureRequest struct {
 	// OnRead, if set, is called once the directories have been read and may change
 	// again, which is before the version is synced and verified.
 	OnRead func()
+	// If PartCount exceeds 1, the PartCount-1 sequences before Version are stored as
+	// parts of State (see [Snapshot.IsPart]), and OnPart is called with each.
+	PartCount int
+	OnPart    func(Version)
 }
 
 // Capture stores the request's directories as a verified version, writing only
@@ -88,6 +95,11 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 			continue
 		}
 		tree.writer, tree.quota = w, quota
+		if TreeKind(kind) == StateTree {
+			if err := tree.captureParts(ctx, request); err != nil {
+				return Snapshot{}, err
+			}
+		}
 		if manifests[kind], err = tree.captureFiles(ctx); err != nil {
 			return Snapshot{}, err
 		}
@@ -135,6 +147,8 @@ type treeCapture struct {
 	chunkSize int64
 	// Files changed before cacheBeforeNanos are cached for the next capture.
 	cacheBeforeNanos int64
+	// segments lists what has yet to be captured.
+	segments []segment
 
 	writer       *writer
 	quota        *byteQuota
@@ -152,6 +166,15 @@ func (o *object) planCapture(ctx context.Context, source *Source, root *os.Root,
 		previousSize = o.findLatestChunkSize(kind)
 	}
 	t.chunkSize = chooseChunkSize(scanned.dataBytes, scanned.totalBytes, previousSize)
+	for _, entry := range t.entries {
+		if entry.Size > 0 {
+			entry.ChunkDigests = make([]byte, divideRoundingUp(entry.Size, t.chunkSize)*digestSize)
+			t.segments = appendSegments(t.segments, entry, t.chunkSize)
+		}
+	}
+	if scanned.dataBytes <= maxAlwaysCheckedBytes && len(scanned.fingerprints) <= source.maxUncachedFileCount {
+		return t, nil
+	}
 	isReliable, err := source.hasReliableChangeTimes()
 	if isReliable {
 		t.cacheBeforeNanos = scanned.startedAt.Add(-source.racyWindow).UnixNano()
@@ -175,15 +198,11 @@ func (t *treeCapture) isCacheable(file *pb.Entry) bool {
 	return t.fingerprints[file].changedNanos < t.cacheBeforeNanos
 }
 
-func (t *treeCapture) captureFiles(ctx context.Context) (*pb.Manifest, error) {
-	var segments []segment
-	for _, entry := range t.entries {
-		if entry.Size > 0 {
-			entry.ChunkDigests = make([]byte, divideRoundingUp(entry.Size, t.chunkSize)*digestSize)
-			segments = appendSegments(segments, entry, t.chunkSize)
-		}
-	}
-	err := forEachParallel(ctx, len(segments), func(index int, scratch *buffer) error {
+// captureSegments captures the next count segments.
+func (t *treeCapture) captureSegments(ctx context.Context, count int) error {
+	segments := t.segments[:count]
+	t.segments = t.segments[count:]
+	return forEachParallel(ctx, count, func(index int, scratch *buffer) error {
 		part := segments[index]
 		if !t.reuseSegment(part, scratch) {
 			return t.readSegment(part, scratch)
@@ -197,7 +216,11 @@ func (t *treeCapture) captureFiles(ctx context.Context) (*pb.Manifest, error) {
 		}
 		return nil
 	})
-	if err != nil {
+}
+
+// captureFiles captures the remaining segments, and returns the tree's manifest.
+func (t *treeCapture) captureFiles(ctx context.Context) (*pb.Manifest, error) {
+	if err := t.captureSegments(ctx, len(t.segments)); err != nil {
 		return nil, err
 	}
 	entries := slices.DeleteFunc(t.entries, func(entry *pb.Entry) bool {
@@ -273,35 +296,44 @@ func (t *treeCapture) readSegment(part segment, scratch *buffer) error {
 	if err != nil {
 		return err
 	}
-	size := int(min(t.chunkSize, part.file.Size))
-	memory := scratch.resize(2 * size)
-	checkScratch := &buffer{memory[size:]}
-	for index := dataOffset / t.chunkSize; index < part.end; index++ {
-		data := memory[:getChunk(part.file, t.chunkSize, index).size]
-		readCount, err := file.ReadAt(data, index*t.chunkSize)
+	step := max(1, blockBytes/t.chunkSize)
+	for first := dataOffset / t.chunkSize; first < part.end; first += step {
+		offset := first * t.chunkSize
+		data := scratch.resize(int(min(min(first+step, part.end)*t.chunkSize, part.file.Size) - offset))
+		readCount, err := file.ReadAt(data, offset)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
 		clear(data[readCount:])
-		digest, err := t.storeChunk(data, checkScratch)
-		if err != nil {
+		if err := t.storeBlock(data, part.file.ChunkDigests[first*digestSize:]); err != nil {
 			return err
 		}
-		copy(part.file.ChunkDigests[index*digestSize:], digest[:])
 	}
 	return nil
 }
 
 func isZero(data []byte) bool { return data[0] == 0 && bytes.Equal(data[1:], data[:len(data)-1]) }
 
-// storeChunk returns the digest of data, which is zero for a hole.
-func (t *treeCapture) storeChunk(data []byte, scratch *buffer) (Digest, error) {
-	if isZero(data) {
-		return Digest{}, nil
+// storeBlock stores the new chunks of block, which it overwrites, and writes the
+// digest of each chunk that is not a hole to its position in digests.
+func (t *treeCapture) storeBlock(block, digests []byte) error {
+	scratch := acquireBuffer()
+	defer scratch.release()
+	var newChunks []chunk
+	newBytes := 0
+	for offset := 0; offset < len(block); offset, digests = offset+int(t.chunkSize), digests[digestSize:] {
+		data := block[offset:min(offset+int(t.chunkSize), len(block))]
+		if isZero(data) {
+			continue
+		}
+		c := chunk{computeDigest(data), len(data)}
+		copy(digests, c.digest[:])
+		if err := t.quota.consume(c.size); err != nil {
+			return err
+		}
+		if !t.writer.hasChunk(c, scratch) {
+			newChunks, newBytes = append(newChunks, c), newBytes+copy(block[newBytes:], data)
+		}
 	}
-	c := chunk{computeDigest(data), len(data)}
-	if err := t.quota.consume(c.size); err != nil || t.writer.hasChunk(c, scratch) {
-		return c.digest, err
-	}
-	return c.digest, t.writer.addChunk(c, data)
+	return t.writer.addChunks(newChunks, block[:newBytes])
 }

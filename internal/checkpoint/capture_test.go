@@ -174,7 +174,7 @@ func captureIntoCache(t *testing.T, store *Store, source *Source) {
 	if isReliable, _ := source.hasReliableChangeTimes(); !isReliable {
 		t.Skip("the temporary directory's file system disables the cache")
 	}
-	source.racyWindow = 20 * time.Millisecond
+	source.racyWindow, source.maxUncachedFileCount = 20*time.Millisecond, 0
 	time.Sleep(2 * source.racyWindow)
 	captureState(t, store, source, 1)
 	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 1 {
@@ -208,7 +208,7 @@ func TestCaptureDetectsWriteThatRestoresModificationTime(t *testing.T) {
 
 func TestCaptureDoesNotCacheRecentlyChangedFile(t *testing.T) {
 	source := createSource(t, 1000)
-	source.racyWindow = time.Hour
+	source.racyWindow, source.maxUncachedFileCount = time.Hour, 0
 	captureState(t, NewStore(t.TempDir()), source, 1)
 	if cachedCount := len(source.getCache().chunkDigests); cachedCount != 0 {
 		t.Errorf("cache has %d files, expected 0", cachedCount)

@@ -142,7 +142,7 @@ func startCell(t testing.TB, name string, wrap func(net.Conn) net.Conn, options 
 	cell := &testCell{peer: Peer{name, listener.Addr().String()}}
 	config := TransportConfig{
 		Store:     NewStore(filepath.Join(t.TempDir(), "store")),
-		Authorize: func(context.Context, Access) (uint64, error) { return 0, nil },
+		Authorize: func(context.Context, Access) (Permit, error) { return Permit{}, nil },
 		Dial: func(ctx context.Context, peer Peer) (net.Conn, error) {
 			conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", peer.Address)
 			return countingConn{conn, &cell.sentBytes}, err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -217,12 +216,17 @@ func (o *object) findChunk(digest Digest) (location, bool) {
 }
 
 // readChunk returns a chunk's verified bytes, which alias scratch.
-func (o *object) readChunk(c chunk, scratch *buffer) ([]byte, error) {
-	data, err := o.appendChunk(scratch.data[:0], c.digest)
-	if err == nil && len(data) != c.size {
-		return nil, fmt.Errorf("object %d: chunk %s has %d bytes, expected %d: %w", o.id, c.digest, len(data), c.size, ErrCorrupt)
+func (o *object) readChunk(c chunk, scratch *buffer) (data []byte, err error) {
+	scratch.data, err = o.appendChunkOfSize(scratch.data[:0], c)
+	return scratch.data, err
+}
+
+// appendChunkOfSize is appendChunk for a chunk that a manifest describes.
+func (o *object) appendChunkOfSize(destination []byte, c chunk) ([]byte, error) {
+	data, err := o.appendChunk(destination, c.digest)
+	if size := len(data) - len(destination); err == nil && size != c.size {
+		return nil, fmt.Errorf("object %d: chunk %s has %d bytes, expected %d: %w", o.id, c.digest, size, c.size, ErrCorrupt)
 	}
-	scratch.data = data
 	return data, err
 }
 
@@ -232,13 +236,8 @@ func (o *object) appendChunk(destination []byte, digest Digest) ([]byte, error) 
 	if !exists {
 		return nil, fmt.Errorf("object %d: chunk %s is missing: %w", o.id, digest, ErrCorrupt)
 	}
-	return o.appendChunkAt(destination, digest, stored)
-}
-
-func (o *object) appendChunkAt(destination []byte, digest Digest, stored location) ([]byte, error) {
 	start := len(destination)
-	destination = slices.Grow(destination, stored.size)[:start+stored.size]
-	err := stored.readAt(destination[start:])
+	destination, err := stored.appendTo(destination)
 	if err == nil {
 		err = chunk{digest, stored.size}.verify(destination[start:])
 	}

@@ -1,11 +1,9 @@
 package checkpoint
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -53,27 +51,29 @@ func (p *pack) openFile() (*os.File, error) {
 	return p.file, p.openErr
 }
 
-// readAt fills data with the chunk at this location, without verifying it.
-func (l location) readAt(data []byte) error {
+// appendTo appends the chunk at this location to destination, without verifying it.
+func (l location) appendTo(destination []byte) ([]byte, error) {
 	file, err := l.pack.openFile()
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: %w", err, ErrCorrupt)
+		return nil, fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
+	start := len(destination)
+	destination = slices.Grow(destination, l.size)[:start+l.size]
 	if err == nil {
-		_, err = file.ReadAt(data, l.offset)
+		_, err = file.ReadAt(destination[start:], l.offset)
 	}
-	return classifyReadError(err)
+	return destination, classifyReadError(err)
 }
 
-// appendChunk writes one chunk to an unsealed pack.
-func (p *pack) appendChunk(c chunk, data []byte) (location, error) {
-	written := location{p, p.dataBytes, c.size}
+// appendChunks writes chunks, whose concatenation is data, to an unsealed pack. It returns their offset.
+func (p *pack) appendChunks(chunks []chunk, data []byte) (offset int64, err error) {
+	offset = p.dataBytes
 	if _, err := p.file.Write(data); err != nil {
-		return location{}, err
+		return 0, err
 	}
-	p.chunks = append(p.chunks, c)
-	p.dataBytes += int64(c.size)
-	return written, nil
+	p.chunks = append(p.chunks, chunks...)
+	p.dataBytes += int64(len(data))
+	return offset, nil
 }
 
 // seal appends the index, verifies the whole file from the disk and gives it
@@ -98,16 +98,19 @@ func (p *pack) seal() error {
 }
 
 func (p *pack) verify() error {
-	reader := bufio.NewReaderSize(io.NewSectionReader(p.file, 0, p.dataBytes), int(min(p.dataBytes, 256<<10)))
-	var scratch buffer
-	for _, c := range p.chunks {
-		data := scratch.resize(c.size)
-		if _, err := io.ReadFull(reader, data); err != nil {
+	scratch := acquireBuffer()
+	defer scratch.release()
+	var offset int64
+	for queue := (&chunkQueue{chunks: p.chunks}); len(queue.chunks) > 0; {
+		batch := queue.takeBatch(maxChunkSize)
+		data := scratch.resize(int(sumChunkSizes(batch)))
+		if _, err := p.file.ReadAt(data, offset); err != nil {
 			return classifyReadError(err)
 		}
-		if err := c.verify(data); err != nil {
+		if err := verifyChunks(batch, data); err != nil {
 			return err
 		}
+		offset += int64(len(data))
 	}
 	stored, err := readPackIndex(p.file)
 	if err == nil && !slices.Equal(stored, p.chunks) {

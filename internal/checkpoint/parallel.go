@@ -1,9 +1,11 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,13 @@ const (
 // small operations allocate little.
 type buffer struct{ data []byte }
 
+// bufferPool spares the garbage collector, whose heap in an agent is a few buffers large.
+var bufferPool = sync.Pool{New: func() any { return &buffer{} }}
+
+func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }
+
+func (b *buffer) release() { bufferPool.Put(b) }
+
 // resize returns size bytes of unspecified content.
 func (b *buffer) resize(size int) []byte {
 	b.data = slices.Grow(b.data[:0], size)[:size]
@@ -30,20 +39,25 @@ func (b *buffer) resize(size int) []byte {
 func forEachParallel(ctx context.Context, count int, process func(index int, scratch *buffer) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var nextIndex atomic.Int64
-	for range min(count, max(minWorkerCount, runtime.GOMAXPROCS(0)), maxWorkerCount) {
-		group.Go(func() error {
-			var scratch buffer
-			for ctx.Err() == nil {
-				index := int(nextIndex.Add(1) - 1)
-				if index >= count {
-					return nil
-				}
-				if err := process(index, &scratch); err != nil {
-					return err
-				}
+	runWorker := func() error {
+		scratch := acquireBuffer()
+		defer scratch.release()
+		for ctx.Err() == nil {
+			index := int(nextIndex.Add(1) - 1)
+			if index >= count {
+				return nil
 			}
-			return context.Cause(ctx)
-		})
+			if err := process(index, scratch); err != nil {
+				return err
+			}
+		}
+		return context.Cause(ctx)
+	}
+	if count <= 1 { // Waking another thread costs more than a small item.
+		return cmp.Or(runWorker(), group.Wait())
+	}
+	for range min(count, max(minWorkerCount, runtime.GOMAXPROCS(0)), maxWorkerCount) {
+		group.Go(runWorker)
 	}
 	return group.Wait()
 }

@@ -36,6 +36,8 @@ type receiver struct {
 	openStream    func(ctx context.Context) (*stream, error)
 	onVerified    func(Snapshot)
 	bytesReceived atomic.Int64
+	offer         *pb.Offer
+	inlineChunks  map[chunk][]byte
 }
 
 // receiveVersion receives the version offered on main while forwarding it along
@@ -63,13 +65,16 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 	var receipts []Receipt
 	if len(chain) > 0 {
 		forwarder := r.newSender(o, offered)
+		forwarder.offer = r.offer
 		forwarder.writer, forwarder.awaitedChunks = w, make(map[Digest]bool, len(missing))
 		for _, c := range missing {
 			forwarder.awaitedChunks[c.digest] = true
 		}
 		forwarding.Go(func() { receipts, _ = forwarder.pushChain(forwardCtx, chain) }) // receipts hold the error
 	}
-	err = r.receiveChunks(main, missing, w)
+	if missing, err = r.storeInlineChunks(missing, w.addChunks); err == nil {
+		err = r.receiveChunks(main, missing, w)
+	}
 	if err == nil {
 		err = w.commit(offered)
 	}
@@ -96,15 +101,41 @@ func (r *receiver) receiveRecord(main *stream) (*record, error) {
 	for index := range pieces {
 		pieces[index] = getChunk(layout, recordPieceSize, int64(index))
 	}
+	r.offer, r.inlineChunks = offer, map[chunk][]byte{}
+	for _, data := range offer.InlineChunks {
+		r.inlineChunks[chunk{computeDigest(data), len(data)}] = data
+	}
 	var encoded []byte
-	err := r.pullChunks(main.ctx, main, &chunkQueue{chunks: pieces}, func(_ chunk, data []byte) error {
+	appendPieces := func(_ []chunk, data []byte) error {
 		encoded = append(encoded, data...) // one stream delivers in order
 		return nil
-	})
+	}
+	pieces, err := r.storeInlineChunks(pieces, appendPieces)
+	if err == nil && len(pieces) > 0 {
+		err = r.pullChunks(main.ctx, main, &chunkQueue{chunks: pieces}, appendPieces)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return decodeRecord(encoded, r.id, r.version)
+}
+
+// storeFunc takes verified chunks and their concatenation, which it may overwrite.
+type storeFunc func(chunks []chunk, data []byte) error
+
+// storeInlineChunks passes those of chunks that came with the offer to store, and returns the others.
+func (r *receiver) storeInlineChunks(chunks []chunk, store storeFunc) (remaining []chunk, err error) {
+	var inline []chunk
+	var data []byte
+	for _, c := range chunks {
+		if content, isInline := r.inlineChunks[c]; isInline {
+			inline, data = append(inline, c), append(data, content...)
+		} else {
+			remaining = append(remaining, c)
+		}
+	}
+	r.bytesReceived.Add(int64(len(data)))
+	return remaining, store(inline, data)
 }
 
 // receiveChunks adds chunks to w, over parallel streams if that pays.
@@ -118,9 +149,9 @@ func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error 
 	remainingCount.Store(int64(len(chunks)))
 	complete := make(chan struct{})
 	pull := func(s *stream) {
-		err := r.pullChunks(ctx, s, queue, func(c chunk, data []byte) error {
-			err := w.addChunk(c, data)
-			if err == nil && remainingCount.Add(-1) == 0 {
+		err := r.pullChunks(ctx, s, queue, func(batch []chunk, data []byte) error {
+			err := w.addChunks(batch, data)
+			if err == nil && remainingCount.Add(-int64(len(batch))) == 0 {
 				close(complete)
 			}
 			return err
@@ -172,8 +203,8 @@ func (q *chunkQueue) takeBatch(maxBytes int) []chunk {
 }
 
 // pullChunks requests chunks from queue on s until none is left, and passes each
-// verified one to store.
-func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue, store func(chunk, []byte) error) error {
+// verified batch to store.
+func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue, store storeFunc) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// One more batch is being read, and one more is waiting to enter.
 	requested := make(chan []chunk, requestWindow-2)
@@ -222,7 +253,7 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 	}
 }
 
-func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store func(chunk, []byte) error) error {
+func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store storeFunc) error {
 	data, err := s.expectFrame(ctx, frameData)
 	if err != nil {
 		return err
@@ -231,14 +262,8 @@ func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, stor
 		return s.newProtocolError("%d bytes of chunks, expected %d", len(data), expected)
 	}
 	r.bytesReceived.Add(int64(len(data)))
-	for _, c := range batch {
-		if err := c.verify(data[:c.size]); err != nil {
-			return fmt.Errorf("receive from %s: %w", s.peerName, err)
-		}
-		if err := store(c, data[:c.size]); err != nil {
-			return err
-		}
-		data = data[c.size:]
+	if err := verifyChunks(batch, data); err != nil {
+		return fmt.Errorf("receive from %s: %w", s.peerName, err)
 	}
-	return nil
+	return store(batch, data)
 }

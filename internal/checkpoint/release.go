@@ -163,7 +163,7 @@ func (o *object) compact(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return w.addChunk(chunks[index], data)
+		return w.addChunks(chunks[index:index+1], data)
 	})
 	if err != nil {
 		return err

@@ -177,21 +177,44 @@ func (o *object) restoreSegment(root *os.Root, part segment, previous *pb.Entry,
 			return err
 		}
 	}
-	for _, index := range changedIndexes {
-		if err := o.writeChunk(file, getChunk(part.file, chunkSize, index), index*chunkSize, scratch); err != nil {
+	for len(changedIndexes) > 0 {
+		// A block is a run of adjacent chunks, written in one call.
+		first, count := changedIndexes[0], int64(1)
+		for count < min(int64(len(changedIndexes)), blockBytes/chunkSize) && changedIndexes[count] == first+count {
+			count++
+		}
+		changedIndexes = changedIndexes[count:]
+		if err := o.readBlock(segment{part.file, first, first + count}, chunkSize, scratch); err != nil {
+			return err
+		}
+		if err := writeBlock(file, scratch.data, first*chunkSize); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// writeChunk leaves each block of zeros as a hole, so that a restored file takes no
-// more space than the original.
-func (o *object) writeChunk(file *os.File, c chunk, offset int64, scratch *buffer) error {
-	if c.isHole() {
-		return punchHole(file, offset, c.size)
+// readBlock sets destination to the verified content of block.
+func (o *object) readBlock(block segment, chunkSize int64, destination *buffer) error {
+	data := destination.data[:0]
+	for index := block.first; index < block.end; index++ {
+		c := getChunk(block.file, chunkSize, index)
+		if c.isHole() {
+			data = append(data, make([]byte, c.size)...)
+			continue
+		}
+		var err error
+		if data, err = o.appendChunkOfSize(data, c); err != nil {
+			return err
+		}
 	}
-	data, err := o.readChunk(c, scratch)
+	destination.data = data
+	return nil
+}
+
+// writeBlock leaves each page of zeros as a hole, so that a restored file takes no
+// more space than the original.
+func writeBlock(file *os.File, data []byte, offset int64) (err error) {
 	for err == nil && len(data) > 0 {
 		size, isHole := measureRun(data)
 		if isHole {

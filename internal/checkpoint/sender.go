@@ -2,16 +2,25 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
+	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
-// recordPieceSize is the unit in which a record is requested, so that large
-// manifests are paced like chunks.
-const recordPieceSize = 32 << 10
+const (
+	// recordPieceSize is the unit in which a record is requested, so that large
+	// manifests are paced like chunks.
+	recordPieceSize = 32 << 10
+	// maxInlineBytes is what an offer carries without the receiver's credit. It is
+	// less than a TLS handshake, which no limiter paces either.
+	maxInlineBytes = 4 << 10
+)
 
 // sender answers a receiver's requests for one version.
 type sender struct {
@@ -33,7 +42,25 @@ func (t transfer) newSender(o *object, r *record) *sender {
 		s.pieces[digest] = piece
 		s.offer.PieceDigests = append(s.offer.PieceDigests, digest[:]...)
 	}
+	if len(r.encoded) <= maxInlineBytes {
+		s.offer.InlineChunks = [][]byte{r.encoded}
+	}
 	return s
+}
+
+// inlineChunks adds the chunks of a small version to the offer, so that its push is one round trip.
+func (s *sender) inlineChunks(r *record) error {
+	if int64(len(r.encoded))+r.State.Bytes+r.Result.Bytes > maxInlineBytes {
+		return nil
+	}
+	for _, c := range listChunks(r) {
+		data, err := s.object.appendChunkOfSize(nil, c)
+		if err != nil {
+			return err
+		}
+		s.offer.InlineChunks = append(s.offer.InlineChunks, data)
+	}
+	return nil
 }
 
 // pushChain pushes to the first peer of chain that verifies the version, which
@@ -61,25 +88,51 @@ func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error)
 
 // push sends to the first peer of chain, and returns the receipts of all of chain.
 func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
-	peer, hello := chain[0], s.newHello(pb.Operation_OPERATION_PUSH)
-	hello.Chain = encodeChain(chain[1:])
-	main, err := s.dialStream(ctx, peer, hello)
+	if idle := s.pool.takeConnection(chain[0]); idle != nil {
+		receipts, wasClosed, err := s.pushOnConnection(ctx, chain, idle.Conn, idle.dialedAt)
+		if !wasClosed {
+			return receipts, err
+		}
+	}
+	conn, err := s.dialPeer(ctx, chain[0])
 	if err != nil {
 		return nil, err
 	}
+	receipts, _, err := s.pushOnConnection(ctx, chain, conn, time.Now())
+	return receipts, err
+}
+
+// pushOnConnection is push on conn, which it then pools or closes. wasClosed tells
+// that the peer had closed conn beforehand.
+func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Conn, dialedAt time.Time) (_ []Receipt, wasClosed bool, _ error) {
+	peer, hello := chain[0], s.newHello(pb.Operation_OPERATION_PUSH)
+	hello.Chain = encodeChain(chain[1:])
+	main := newStream(ctx, conn, peer.Name, s.config.StallTimeout)
 	var extraStreams sync.WaitGroup
 	defer extraStreams.Wait()
 	defer main.close()
-	if err := main.writeMessage(frameOffer, s.offer); err != nil {
-		return nil, err
+	frames, err := appendMessageFrame(nil, frameHello, hello)
+	if err == nil {
+		frames, err = appendMessageFrame(frames, frameOffer, s.offer)
 	}
-	receipts, err := s.serveRequests(main, func(token string) {
-		extraStreams.Go(func() { s.serveExtraStream(main, peer, token) })
-	})
+	if err == nil {
+		err = main.writeBytes(frames)
+	}
+	var encoded []*pb.Receipt
+	if err == nil {
+		go main.sendHeartbeats()
+		encoded, err = s.serveRequests(main, func(token string) {
+			extraStreams.Go(func() { s.serveExtraStream(main, peer, token) })
+		})
+	}
 	if err != nil {
-		return nil, err
+		return nil, !main.hasRead && errors.Is(err, ErrUnreachable) && !errors.Is(err, os.ErrDeadlineExceeded), err
 	}
-	return main.decodeReceipts(chain, receipts)
+	receipts, err := main.decodeReceipts(chain, encoded)
+	if err == nil && main.detach() {
+		s.pool.addConnection(peer, conn, dialedAt)
+	}
+	return receipts, false, err
 }
 
 // serveExtraStream serves one parallel stream of a push. The receiver reports on
@@ -91,24 +144,28 @@ func (s *sender) serveExtraStream(main *stream, peer Peer, token string) {
 	if err != nil {
 		return
 	}
+	defer extra.close()
 	_, _ = s.serveRequests(extra, nil)
 }
 
-// serveRequests answers requests until the receiver sends its outcome, and closes
-// the stream. It keeps reading while it waits for the limiter, so that it notices
+// serveRequests answers requests until the receiver sends its outcome. It keeps
+// reading while it waits for the limiter, so that it notices
 // a failed receiver at once. addStream may be nil.
 func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.Receipt, error) {
 	requests := make(chan []byte, requestWindow)
+	ctx, stopAnswering := context.WithCancel(c.ctx)
 	var answering sync.WaitGroup
 	answering.Go(func() {
-		if err := s.answerRequests(c, requests); err != nil && c.ctx.Err() == nil {
+		if err := s.answerRequests(ctx, c, requests); err != nil && ctx.Err() == nil {
 			s.readErr.Store(&err)
 			// If this write fails, so does the pending read.
 			_ = c.writeMessage(frameOutcome, &pb.Outcome{Failure: encodeFailure(err)})
 		}
 	})
 	receipts, err := readRequests(c, requests, addStream)
-	c.close()
+	if stopAnswering(); err != nil {
+		c.close() // ends a blocked write
+	}
 	answering.Wait()
 	if readErr := s.readErr.Load(); err != nil && readErr != nil {
 		return nil, *readErr
@@ -137,26 +194,28 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 
 // answerRequests returns an error only if it cannot assemble an answer. The
 // stream's reader reports the failures of the connection.
-func (s *sender) answerRequests(c *stream, requests <-chan []byte) error {
-	frame := make([]byte, frameHeaderSize)
+func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan []byte) error {
+	scratch := acquireBuffer()
+	defer scratch.release()
 	for {
 		var digests []byte
 		select {
 		case digests = <-requests:
-		case <-c.ctx.Done():
+		case <-ctx.Done():
 			return nil
 		}
-		frame = frame[:frameHeaderSize]
+		frame := scratch.resize(frameHeaderSize)
 		for digest := range slices.Chunk(digests, digestSize) {
 			var err error
-			if frame, err = s.appendChunk(c.ctx, frame, Digest(digest)); err != nil {
+			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
 				return err
 			}
 			if len(frame) > frameHeaderSize+maxFrameBytes {
 				return c.newProtocolError("a request for more than %d bytes", maxFrameBytes)
 			}
 		}
-		if s.config.SendLimiter.waitWithRank(c.ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(frameData, frame) != nil {
+		scratch.data = frame
+		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(frameData, frame) != nil {
 			return nil
 		}
 	}
@@ -173,7 +232,7 @@ func (s *sender) appendChunk(ctx context.Context, destination []byte, digest Dig
 	if err != nil {
 		return nil, err
 	}
-	return s.object.appendChunkAt(destination, digest, stored)
+	return stored.appendTo(destination) // It was verified on arrival, and the next hop verifies it again.
 }
 
 // countWireBytes adds to payloadBytes an allowance for TLS records and requests,

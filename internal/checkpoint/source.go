@@ -30,6 +30,9 @@ const defaultRacyWindow = 1100 * time.Millisecond
 type Source struct {
 	directory  string
 	racyWindow time.Duration
+	// Caching a file costs its writeback. That does not pay in a tree of up to this
+	// many files whose stored chunks are all read again anyway.
+	maxUncachedFileCount int
 
 	mutex sync.Mutex
 	cache *fileCache
@@ -43,7 +46,7 @@ type fileCache struct {
 
 // NewSource returns a Source for directory. Keep it as long as the job runs.
 func NewSource(directory string) *Source {
-	return &Source{directory: directory, racyWindow: defaultRacyWindow, cache: &fileCache{}}
+	return &Source{directory: directory, racyWindow: defaultRacyWindow, maxUncachedFileCount: 64, cache: &fileCache{}}
 }
 
 // getCache returns the current cache, which is immutable.

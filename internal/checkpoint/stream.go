@@ -50,19 +50,41 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	// keepOpen withdraws the closing of conn, and reports whether that was in time.
+	keepOpen func() bool
+
 	writeMutex sync.Mutex
-	payload    buffer
+
+	// Only the reader uses the rest.
+	payload *buffer
+	// readDeadline is that of conn. isIdle keeps it from being extended.
+	readDeadline time.Time
+	isIdle       bool
+	hasRead      bool
+	// permit is set on the accepting side, once it has authorized the transfer.
+	permit Permit
 }
 
+// newStream returns a stream that sends no heartbeats yet.
 func newStream(ctx context.Context, conn net.Conn, peerName string, stallTimeout time.Duration) *stream {
-	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout}
+	s := &stream{conn: conn, peerName: peerName, stallTimeout: stallTimeout, payload: acquireBuffer()}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	context.AfterFunc(s.ctx, func() { conn.Close() })
-	go s.sendHeartbeats()
+	s.keepOpen = context.AfterFunc(s.ctx, func() { conn.Close() })
 	return s
 }
 
 func (s *stream) close() { s.cancel(net.ErrClosed) }
+
+// detach closes a stream whose last frame has been read, and reports whether its
+// connection is left open for another. That one skips any late heartbeat.
+func (s *stream) detach() bool {
+	isOpen := s.keepOpen()
+	s.close()
+	s.payload.release()
+	s.writeMutex.Lock() // waits for a heartbeat in progress
+	defer s.writeMutex.Unlock()
+	return isOpen
+}
 
 func (s *stream) sendHeartbeats() {
 	ticker := time.NewTicker(s.stallTimeout / heartbeatsPerTimeout)
@@ -98,10 +120,16 @@ func (s *stream) newProtocolError(format string, arguments ...any) error {
 // Read reads from the connection, and fails if nothing arrives within the stall
 // timeout.
 func (s *stream) Read(data []byte) (int, error) {
-	if err := s.conn.SetReadDeadline(time.Now().Add(s.stallTimeout)); err != nil {
-		return 0, err
+	// Setting a deadline is costly, so it is set a heartbeat late and renewed once that is used up.
+	if deadline := time.Now().Add(s.stallTimeout); !s.isIdle && s.readDeadline.Before(deadline) {
+		s.readDeadline = deadline.Add(s.stallTimeout / heartbeatsPerTimeout)
+		if err := s.conn.SetReadDeadline(s.readDeadline); err != nil {
+			return 0, err
+		}
 	}
-	return s.conn.Read(data)
+	byteCount, err := s.conn.Read(data)
+	s.hasRead = s.hasRead || byteCount > 0
+	return byteCount, err
 }
 
 // readFrame returns the next frame that is not a heartbeat. The payload is valid
@@ -167,11 +195,22 @@ func (s *stream) decodeOutcome(payload []byte) ([]*pb.Receipt, error) {
 // writePreparedFrame writes a frame whose payload follows frameHeaderSize unused
 // bytes. It has no deadline: the reader closes the stream if the peer stalls.
 func (s *stream) writePreparedFrame(kind frameType, frame []byte) error {
+	putFrameHeader(frame, kind)
+	return s.writeBytes(frame)
+}
+
+func putFrameHeader(frame []byte, kind frameType) {
 	frame[0] = byte(kind)
 	binary.LittleEndian.PutUint32(frame[1:], uint32(len(frame)-frameHeaderSize))
+}
+
+func (s *stream) writeBytes(frames []byte) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	_, err := s.conn.Write(frame)
+	if s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	_, err := s.conn.Write(frames)
 	return s.wrapNetworkError(err)
 }
 
@@ -180,11 +219,20 @@ func (s *stream) writeFrame(kind frameType, payload []byte) error {
 }
 
 func (s *stream) writeMessage(kind frameType, message proto.Message) error {
-	payload, err := proto.Marshal(message)
+	frame, err := appendMessageFrame(nil, kind, message)
 	if err != nil {
 		return err
 	}
-	return s.writeFrame(kind, payload)
+	return s.writeBytes(frame)
+}
+
+func appendMessageFrame(frames []byte, kind frameType, message proto.Message) ([]byte, error) {
+	start := len(frames)
+	frames, err := proto.MarshalOptions{}.MarshalAppend(append(frames, make([]byte, frameHeaderSize)...), message)
+	if err == nil {
+		putFrameHeader(frames[start:], kind)
+	}
+	return frames, err
 }
 
 // finish sends the outcome and waits for the peer to close, because closing a

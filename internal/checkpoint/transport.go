@@ -32,6 +32,14 @@ type Access struct {
 	Write   bool
 }
 
+// Permit allows an Access.
+type Permit struct {
+	// Grant goes into this cell's receipt for a write.
+	Grant uint64
+	// OnEnded, if set, is called with the result of the transfer.
+	OnEnded func(err error)
+}
+
 // Receipt is the result of replicating a version to one peer.
 type Receipt struct {
 	Peer string
@@ -49,9 +57,8 @@ type TransportConfig struct {
 	// Dial returns a connection whose other end is authenticated as peer.Name.
 	// Its context bounds only the dial.
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
-	// Authorize is called for each accepted transfer, and may block. The grant that
-	// it returns for a write goes into this cell's receipt.
-	Authorize func(ctx context.Context, access Access) (grant uint64, err error)
+	// Authorize is called for each accepted transfer, and may block.
+	Authorize func(ctx context.Context, access Access) (Permit, error)
 	// GetLogDirectory, if set, returns the log directory of the job that is
 	// writing an object here, or "".
 	GetLogDirectory func(ObjectID) string
@@ -65,12 +72,13 @@ type TransportConfig struct {
 }
 
 // Transport sends and receives the versions of one store. It is safe for
-// concurrent use, and holds no resource between calls.
+// concurrent use, and holds only idle connections between calls.
 type Transport struct {
 	config     TransportConfig
 	lastTicket atomic.Uint64
 	// pendingJoins maps a joinKey to the channel that awaits the stream.
 	pendingJoins sync.Map
+	pool         connectionPool
 }
 
 // NewTransport returns a Transport.
@@ -100,18 +108,27 @@ func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 
 // dialStream opens a stream that lives until ctx ends, and sends hello.
 func (t *Transport) dialStream(ctx context.Context, peer Peer, hello *pb.Hello) (*stream, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, t.config.StallTimeout)
-	defer cancel()
-	conn, err := t.config.Dial(dialCtx, peer)
+	conn, err := t.dialPeer(ctx, peer)
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("dial %s: %w: %w", peer.Name, ErrUnreachable, err))
+		return nil, err
 	}
 	s := newStream(ctx, conn, peer.Name, t.config.StallTimeout)
 	if err := s.writeMessage(frameHello, hello); err != nil {
 		s.close()
 		return nil, err
 	}
+	go s.sendHeartbeats()
 	return s, nil
+}
+
+func (t *Transport) dialPeer(ctx context.Context, peer Peer) (net.Conn, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, t.config.StallTimeout)
+	defer cancel()
+	conn, err := t.config.Dial(dialCtx, peer)
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), fmt.Errorf("dial %s: %w: %w", peer.Name, ErrUnreachable, err))
+	}
+	return conn, nil
 }
 
 // Replicate copies a version along chain: this cell sends the missing chunks to
@@ -124,7 +141,11 @@ func (t *Transport) Replicate(ctx context.Context, id ObjectID, version Version,
 		return nil, err
 	}
 	defer o.close()
-	return t.newTransfer(id, version, priority).newSender(o, stored).pushChain(ctx, chain)
+	s := t.newTransfer(id, version, priority).newSender(o, stored)
+	if err := s.inlineChunks(stored); err != nil {
+		return nil, err
+	}
+	return s.pushChain(ctx, chain)
 }
 
 // Fetch copies a version from holder, or repairs the local copy from it.
@@ -151,15 +172,37 @@ func (t *Transport) Fetch(ctx context.Context, holder Peer, id ObjectID, version
 	return snapshot, err
 }
 
-// Accept serves one connection that peerName has dialed, and closes it. The
-// caller must have authenticated peerName.
+// Accept serves a connection that peerName has dialed, and closes it. The caller
+// must have authenticated peerName. Another transfer may follow each successful push.
 func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) error {
-	s := newStream(ctx, conn, peerName, t.config.StallTimeout)
-	defer s.close()
-	hello := &pb.Hello{}
-	if err := s.readMessage(frameHello, hello); err != nil {
-		return err
+	defer conn.Close()
+	expiresAt := time.Now().Add(maxConnectionAge + acceptorGracePeriod)
+	for isReused := false; ; isReused = true {
+		s := newStream(ctx, conn, peerName, t.config.StallTimeout)
+		if s.isIdle = isReused; isReused {
+			_ = conn.SetReadDeadline(expiresAt) // If it fails, so does the read.
+		}
+		hello := &pb.Hello{}
+		if err := s.readMessage(frameHello, hello); err != nil {
+			if s.close(); isReused {
+				return nil
+			}
+			return err
+		}
+		s.isIdle = false
+		go s.sendHeartbeats()
+		err := t.serveStream(s, hello)
+		if s.permit.OnEnded != nil {
+			s.permit.OnEnded(err)
+		}
+		if err != nil || hello.Operation != pb.Operation_OPERATION_PUSH || !s.detach() {
+			s.close()
+			return err
+		}
 	}
+}
+
+func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 	accepted := t.newTransfer(ObjectID(hello.Object), Version{hello.Epoch, hello.Sequence}, Priority(hello.Priority))
 	switch {
 	case hello.ProtocolVersion != protocolVersion:
@@ -186,11 +229,11 @@ func (s *stream) refuse(err error) error {
 }
 
 func (t transfer) authorize(s *stream, isWrite bool) (grant uint64, err error) {
-	grant, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
+	s.permit, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
 	if err != nil && !errors.Is(err, ErrUnauthorized) {
 		return 0, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}
-	return grant, err
+	return s.permit.Grant, err
 }
 
 func (t transfer) acceptFetch(s *stream) error {
@@ -222,6 +265,5 @@ func (t transfer) acceptPush(s *stream, chain []Peer) error {
 		return s.refuse(err)
 	}
 	own := &pb.Receipt{Grant: grant, BytesReceived: r.bytesReceived.Load()}
-	s.finish(appendEncodedReceipts([]*pb.Receipt{own}, forwarded), nil)
-	return nil
+	return s.writeMessage(frameOutcome, &pb.Outcome{Receipts: appendEncodedReceipts([]*pb.Receipt{own}, forwarded)})
 }

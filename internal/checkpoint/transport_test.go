@@ -9,7 +9,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +27,7 @@ func TestChainSendsEachChangedByteOnce(t *testing.T) {
 	const stateBytes = maxAlwaysCheckedBytes + 1 // parallel streams and packs
 	origin, first := startCell(t, "origin", nil), startCell(t, "first", nil)
 	second := startCell(t, "second", nil, func(config *TransportConfig) {
-		config.Authorize = func(context.Context, Access) (uint64, error) { return 42, nil }
+		config.Authorize = func(context.Context, Access) (Permit, error) { return Permit{Grant: 42}, nil }
 	})
 	source := createSource(t, stateBytes)
 	for sequence, changedBytes := range []int64{stateBytes, 2 << 20} {
@@ -62,7 +64,7 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 		}, ErrCorrupt},
 		"refusal": {func(t *testing.T) *testCell {
 			return startCell(t, "faulty", nil, func(config *TransportConfig) {
-				config.Authorize = func(context.Context, Access) (uint64, error) { return 0, errors.New("not a replica") }
+				config.Authorize = func(context.Context, Access) (Permit, error) { return Permit{}, errors.New("not a replica") }
 			})
 		}, ErrUnauthorized},
 		"full disk": {func(t *testing.T) *testCell {
@@ -252,5 +254,78 @@ func TestOpenLogsReadsGrowingFilesInsideLogDirectory(t *testing.T) {
 	}
 	if err := tree.ReadFile("../sibling", 0, func([]byte) error { return io.ErrUnexpectedEOF }); err == nil {
 		t.Error("read a file outside the log directory")
+	}
+}
+
+// countDials counts the connections that a cell opens.
+func countDials(count *atomic.Int64) func(*TransportConfig) {
+	return func(config *TransportConfig) {
+		dial := config.Dial
+		config.Dial = func(ctx context.Context, peer Peer) (net.Conn, error) {
+			count.Add(1)
+			return dial(ctx, peer)
+		}
+	}
+}
+
+func TestPushesShareAConnectionUntilThePeerClosesIt(t *testing.T) {
+	var dialCount, endedCount atomic.Int64
+	accepted := make(chan net.Conn, 2)
+	origin, source := startCell(t, "origin", nil, countDials(&dialCount)), createSource(t, 100_000)
+	target := startCell(t, "target", func(conn net.Conn) net.Conn {
+		accepted <- conn
+		return conn
+	}, func(config *TransportConfig) {
+		config.Authorize = func(context.Context, Access) (Permit, error) {
+			return Permit{OnEnded: func(error) { endedCount.Add(1) }}, nil
+		}
+	})
+	for sequence, expectedDialCount := range []int64{1, 1, 1, 2, 2} {
+		if sequence == 3 {
+			(<-accepted).Close()
+		}
+		writeFileAt(t, filepath.Join(source.directory, "state"), 0, generateBytes(byte(sequence), 10_000))
+		version := captureState(t, origin.store, source, uint64(sequence)).Version
+		requireNoError(t, replicate(t, origin, version, target)[0].Err)
+		requireRestores(t, target.store, version, source)
+		if dialCount.Load() != expectedDialCount || endedCount.Load() < int64(sequence) {
+			t.Fatalf("push %d: %d dials and %d ended transfers, expected %d dials", sequence, dialCount.Load(), endedCount.Load(), expectedDialCount)
+		}
+	}
+}
+
+// A receiver without credit sends no request.
+func TestSmallVersionTravelsInItsOffer(t *testing.T) {
+	withoutCredit := func(config *TransportConfig) { config.ReceiveLimiter = NewLimiter(0) }
+	origin, first, second := startCell(t, "origin", nil), startCell(t, "first", nil, withoutCredit), startCell(t, "second", nil, withoutCredit)
+	source := createSource(t, 1000)
+	version := captureState(t, origin.store, source, 1).Version
+
+	receipts := replicate(t, origin, version, first, second)
+
+	requireNoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
+	requireRestores(t, second.store, version, source)
+}
+
+func TestPartsAddUpToTheVersionAndAreSentOnce(t *testing.T) {
+	const stateBytes = 4*segmentSize + 1000
+	origin, target, source := startCell(t, "origin", nil), startCell(t, "target", nil), createSource(t, stateBytes)
+	restored := createDirectory(t)
+	restorer, receivedBytes := target.store.NewRestorer(testObject, StateTree, restored), []int64{}
+	send := func(version Version) {
+		receipt := replicate(t, origin, version, target)[0]
+		requireNoError(t, errors.Join(receipt.Err, restorer.Prepare(t.Context(), version)))
+		receivedBytes = append(receivedBytes, receipt.BytesReceived/segmentSize)
+	}
+
+	snapshot, err := origin.store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: Version{1, 3}, State: source, PartCount: 3, OnPart: send})
+	requireNoError(t, err)
+	send(snapshot.Version)
+
+	requireNoError(t, restorer.Restore(t.Context(), snapshot.Version))
+	requireSameDirectory(t, restored, source.directory)
+	part, err := target.store.GetSnapshot(testObject, Version{1, 1})
+	if expected := []int64{1, 2, 1}; err != nil || !slices.Equal(receivedBytes, expected) || !part.IsPart() || snapshot.IsPart() {
+		t.Errorf("segments received = %v, expected %v; first version = %+v, error = %v", receivedBytes, expected, part, err)
 	}
 }

@@ -121,6 +121,17 @@ func (c chunk) verify(data []byte) error {
 	return nil
 }
 
+// verifyChunks checks data, which is as long as chunks together.
+func verifyChunks(chunks []chunk, data []byte) error {
+	for _, c := range chunks {
+		if err := c.verify(data[:c.size]); err != nil {
+			return err
+		}
+		data = data[c.size:]
+	}
+	return nil
+}
+
 func sumChunkSizes(chunks []chunk) (total int64) {
 	for _, c := range chunks {
 		total += int64(c.size)

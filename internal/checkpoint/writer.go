@@ -27,6 +27,8 @@ const (
 	// it shares with older versions only on the first write after a restart,
 	// since rereading gigabytes would dominate a move's pause. Scrub covers those.
 	maxAlwaysCheckedBytes = 64 << 20
+	// chunksPerCheck is the number of chunks that one worker looks for at a time.
+	chunksPerCheck = 32
 )
 
 // writer adds chunks to an object, and then commits a version that uses them.
@@ -35,14 +37,16 @@ type writer struct {
 	object         *object
 	isLarge        bool
 	checksExisting bool
-	seals          errgroup.Group
+	// hasCheckedAll is set if the object had no chunk that this writer could leave unchecked.
+	hasCheckedAll bool
+	seals         errgroup.Group
 	// openPacks holds the unsealed packs that no call is writing to. A nil element
 	// stands for one that has not been created.
 	openPacks chan *pack
 
 	mutex      sync.Mutex
 	added      map[Digest]location
-	chunkAdded chan struct{} // closed by the next addChunk; nil without a waiter
+	chunkAdded chan struct{} // closed by the next addChunks; nil without a waiter
 	sealErr    error
 }
 
@@ -50,6 +54,9 @@ type writer struct {
 // close it before the object.
 func (o *object) newWriter(versionBytes int64) *writer {
 	w := &writer{object: o, isLarge: versionBytes > maxAlwaysCheckedBytes, added: map[Digest]location{}}
+	o.mutex.Lock()
+	w.hasCheckedAll = len(o.index) == 0
+	o.mutex.Unlock()
 	o.updateHealth(func(h *health) { w.checksExisting = !w.isLarge || !h.isChecked })
 	w.seals.SetLimit(maxConcurrentSeals)
 	w.openPacks = make(chan *pack, 1)
@@ -78,8 +85,10 @@ func (w *writer) hasChunk(c chunk, scratch *buffer) bool {
 // findMissingChunks returns the chunks that must be added, in the given order.
 func (w *writer) findMissingChunks(ctx context.Context, chunks []chunk) ([]chunk, error) {
 	isPresent := make([]bool, len(chunks))
-	err := forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
-		isPresent[index] = w.hasChunk(chunks[index], scratch)
+	err := forEachParallel(ctx, int(divideRoundingUp(int64(len(chunks)), chunksPerCheck)), func(groupIndex int, scratch *buffer) error {
+		for index := groupIndex * chunksPerCheck; index < min(len(chunks), (groupIndex+1)*chunksPerCheck); index++ {
+			isPresent[index] = w.hasChunk(chunks[index], scratch)
+		}
 		return nil
 	})
 	var missing []chunk
@@ -106,11 +115,31 @@ func (w *writer) isAdded(digest Digest) bool {
 	return exists
 }
 
-// addChunk stores data, which must match c. It blocks while the disk is behind.
-func (w *writer) addChunk(c chunk, data []byte) error {
+// removeAdded compacts chunks and their concatenation, data, to one of each that has not been added.
+func (w *writer) removeAdded(chunks []chunk, data []byte) ([]chunk, []byte) {
+	kept, keptBytes, offset := make([]chunk, 0, len(chunks)), 0, 0
+	isKept := make(map[Digest]bool, len(chunks))
+	for _, c := range chunks {
+		if !isKept[c.digest] && !w.isAdded(c.digest) {
+			if keptBytes < offset {
+				copy(data[keptBytes:], data[offset:offset+c.size])
+			}
+			kept, keptBytes, isKept[c.digest] = append(kept, c), keptBytes+c.size, true
+		}
+		offset += c.size
+	}
+	return kept, data[:keptBytes]
+}
+
+// addChunks stores chunks in one write. data is their concatenation, and may be
+// overwritten. It blocks while the disk is behind.
+func (w *writer) addChunks(chunks []chunk, data []byte) error {
+	if len(chunks) == 0 {
+		return nil
+	}
 	p := <-w.openPacks
 	defer func() { w.openPacks <- p }()
-	if w.isAdded(c.digest) {
+	if chunks, data = w.removeAdded(chunks, data); len(chunks) == 0 {
 		return nil
 	}
 	if err := w.object.store.Faults.CheckWrite(); err != nil {
@@ -122,12 +151,15 @@ func (w *writer) addChunk(c chunk, data []byte) error {
 			return err
 		}
 	}
-	stored, err := p.appendChunk(c, data)
+	offset, err := p.appendChunks(chunks, data)
 	if err != nil {
 		return err
 	}
 	w.mutex.Lock()
-	w.added[c.digest] = stored
+	for _, c := range chunks {
+		w.added[c.digest] = location{p, offset, c.size}
+		offset += int64(c.size)
+	}
 	if w.chunkAdded != nil {
 		close(w.chunkAdded)
 		w.chunkAdded = nil
@@ -199,7 +231,9 @@ func (w *writer) flush() error {
 // reported present by hasChunk.
 func (w *writer) commit(r *record) error {
 	o := w.object
-	w.takeOpenPacks(w.startSeal) // concurrent syncs share one journal commit
+	// Concurrent syncs share one commit of the file system's journal.
+	w.takeOpenPacks(w.startSeal)
+	w.seals.Go(o.createDurably)
 	temporaryPath, err := o.writeTemporaryRecord(r)
 	if err != nil {
 		return err
@@ -211,7 +245,7 @@ func (w *writer) commit(r *record) error {
 	if err := o.publishRecord(r, temporaryPath); err != nil {
 		return err
 	}
-	if w.isLarge {
+	if w.isLarge && (w.hasCheckedAll || !r.IsPart()) {
 		o.updateHealth(func(h *health) { h.isChecked = true })
 	}
 	return nil
@@ -260,10 +294,6 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 	o.versionMutex.Lock()
 	defer o.versionMutex.Unlock()
 	s := o.store
-	versions, err := s.listVersions(o.id)
-	if err != nil {
-		return err
-	}
 	existing, err := s.readRecord(o.id, r.Version)
 	switch {
 	case err != nil && !isLost(err):
@@ -275,13 +305,19 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 			return err
 		}
 	}
-	if err := durable.SyncDirectory(o.directory); err != nil {
+	return durable.SyncDirectory(o.directory)
+}
+
+// createDurably creates the object's directory, unless a version shows that it is durable.
+func (o *object) createDurably() error {
+	versions, err := o.store.listVersions(o.id)
+	if err != nil || len(versions) > 0 && o.store.isDirectorySynced.Load() {
 		return err
 	}
-	if len(versions) > 0 && s.isDirectorySynced.Load() {
-		return nil
+	if err := os.MkdirAll(o.directory, 0o700); err != nil {
+		return err
 	}
-	return s.syncParents()
+	return o.store.syncParents()
 }
 
 // syncParents makes the entries of the object directories durable, and once also

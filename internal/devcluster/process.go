@@ -105,9 +105,6 @@ func (p *Process) launch() error {
 	defer log.Close()
 	command := exec.Command(p.Argv[0], p.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
-	if p.Role == RoleAgent {
-		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", p.cluster.computeAgentThreadCount())}, os.Environ()...)
-	}
 	// In its own group, the process does not get the terminal's interrupt before Stop.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if !p.cluster.isAttached {
@@ -119,14 +116,6 @@ func (p *Process) launch() error {
 		return fmt.Errorf("start %s: %w", p.Name, err)
 	}
 	return nil
-}
-
-// computeAgentThreadCount lets an agent use eight times its even share of the
-// cores. The Go runtime keeps memory and threads for each core that it may use,
-// which adds up when hundreds of agents each assume the whole machine.
-func (c *Cluster) computeAgentThreadCount() int {
-	coreCount := runtime.GOMAXPROCS(0)
-	return min(coreCount, max(2, 8*coreCount/len(c.Processes)))
 }
 
 func (p *Process) runChild(command *exec.Cmd, started chan<- error) {

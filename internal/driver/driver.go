@@ -40,7 +40,7 @@ type Driver interface {
 }
 
 // Job describes one instance. The agent creates its directories before Start,
-// and removes them after Instance.Stop.
+// except for those of scratch files and logs, and removes them all after Instance.Stop.
 type Job struct {
 	// Task is the record that created the instance, with its Spec and Epoch.
 	// Task.Checkpoint, which is nil on a first start, is what the state and

@@ -62,9 +62,13 @@ func (c *custodian) createArtifact(now int64, command *ledgerpb.ArtifactCommand,
 		return &ledgerpb.Result{Object: existing}
 	}
 	quota := cmp.Or(c.state.Quota(command.Tenant).GetStorageBytes(), c.state.Policy().DefaultQuota.GetStorageBytes(), DefaultStorageQuota)
-	if used := c.artifactBytes[command.Tenant]; used+create.SizeBytes > quota {
+	used := c.artifactUsage[command.Tenant]
+	if used.count >= MaxArtifactCount {
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the tenant has %d artifacts in this shard, which is the limit", used.count)
+	}
+	if used.byteCount+create.SizeBytes > quota {
 		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used",
-			create.SizeBytes, used, quota)
+			create.SizeBytes, used.byteCount, quota)
 	}
 	object := &ledgerpb.Object{
 		Id: c.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest,
@@ -75,4 +79,21 @@ func (c *custodian) createArtifact(now int64, command *ledgerpb.ArtifactCommand,
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
 	}
 	return c.commitObject(now, object)
+}
+
+// MaxArtifactCount bounds a tenant's artifacts in one shard. However small, each is a record in every replica's memory.
+const MaxArtifactCount = 100_000
+
+type artifactUsage struct {
+	count     int
+	byteCount int64
+}
+
+// countArtifact adds an artifact to its tenant's usage, multiplied by sign.
+func (c *custodian) countArtifact(artifact *ledgerpb.Object, sign int) {
+	used := c.artifactUsage[artifact.Tenant]
+	used.count, used.byteCount = used.count+sign, used.byteCount+int64(sign)*artifact.ReservedBytes
+	if c.artifactUsage[artifact.Tenant] = used; used.count == 0 {
+		delete(c.artifactUsage, artifact.Tenant)
+	}
 }

@@ -31,8 +31,8 @@ type custodian struct {
 	totalTraffic     periodicTraffic
 	// requiredCopies and requiredPlatforms are what the objects were last planned for.
 	requiredCopies, requiredPlatforms int
-	// artifactBytes sums the sizes of each tenant's artifacts.
-	artifactBytes map[string]int64
+	// artifactUsage sums each tenant's artifacts.
+	artifactUsage map[string]artifactUsage
 
 	// The remaining fields are local to one term of leadership.
 	heartbeats      map[string]int64
@@ -53,7 +53,7 @@ func newCustodian(p *Planner) *custodian {
 		state:            p.state,
 		repairs:          repairQueue{dueTimes: map[uint64]int64{}},
 		bandwidthCharges: map[uint64]bandwidthCharge{},
-		artifactBytes:    map[string]int64{},
+		artifactUsage:    map[string]artifactUsage{},
 		heartbeats:       map[string]int64{},
 		penalizedUntil:   map[string]int64{},
 		diskFaultUntil:   map[string]int64{},
@@ -146,10 +146,7 @@ func (c *custodian) countObject(object *ledgerpb.Object, sign int) {
 		}
 	}
 	if object.GetName() != "" {
-		c.artifactBytes[object.Tenant] += int64(sign) * object.ReservedBytes
-		if c.artifactBytes[object.Tenant] == 0 {
-			delete(c.artifactBytes, object.Tenant)
-		}
+		c.countArtifact(object, sign)
 	}
 }
 

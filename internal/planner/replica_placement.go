@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -16,6 +17,9 @@ const (
 	// diskFaultDuration is for how long a cell that could not write to its disk gets no job with data.
 	diskFaultDuration = 10_000
 )
+
+// maxSmallObjectBytes is the size up to which connecting to a holder costs about as much as sending to it.
+const maxSmallObjectBytes = 2 << 20
 
 // computeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
@@ -103,7 +107,7 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 	var best *ledger.Cell
 	bestCost := 0
 	platformCount := uint64(len(c.platforms))
-	offset := hashID(object.Id)
+	offset := hashPlacement(object, holders)
 	firstIndex := c.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := c.platforms[(firstIndex+index)%platformCount]
@@ -187,6 +191,16 @@ func (c *custodian) computePlatformCost(platform *backplaneDomain, task *ledgerp
 
 func hasJobsToEvacuate(cell *ledger.Cell) bool {
 	return cell.JobCount > 0 && ledger.IsEvacuating(cell.Record)
+}
+
+// hashPlacement returns the number that selects an object's holders. Large objects
+// are spread over the fleet. The small ones of a cell all get the same holders, so
+// that their transfers find an open connection.
+func hashPlacement(object *ledgerpb.Object, holders []string) uint64 {
+	if object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 {
+		return hashID(object.Id)
+	}
+	return hashID(xxhash.Sum64String(holders[0]))
 }
 
 // hashID spreads consecutive ids uniformly, by Fibonacci hashing.

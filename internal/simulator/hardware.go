@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"time"
@@ -25,6 +26,8 @@ type session struct {
 	cellIndexByName map[string]int
 	changedCells    map[int]struct{}
 	changed         signal
+	// backplaneKey authenticates the session's cells to the proxy.
+	backplaneKey []byte
 }
 
 func (s *session) queueReading(cellIndex int) {
@@ -34,7 +37,7 @@ func (s *session) queueReading(cellIndex int) {
 
 func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequest, umbrav1.SenseResponse]) error {
 	s := h.simulator
-	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: newSignal()}
+	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: newSignal(), backplaneKey: []byte(rand.Text())}
 	defer s.closeSession(session)
 	receiveError := make(chan error, 1)
 	go func() {
@@ -49,12 +52,13 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 			}
 		}
 	}()
-	for backplaneAddress := s.config.BackplaneAddress; ; backplaneAddress = "" {
+	response := &umbrav1.SenseResponse{BackplaneAddress: s.config.BackplaneAddress, BackplaneKey: session.backplaneKey}
+	for ; ; response = (&umbrav1.SenseResponse{}) {
 		var err error
 		select {
 		case err = <-receiveError:
 		case <-session.changed:
-			if stream.Send(&umbrav1.SenseResponse{Readings: s.takeReadings(session), BackplaneAddress: backplaneAddress}) != nil {
+			if response.Readings = s.takeReadings(session); stream.Send(response) != nil {
 				err = <-receiveError // Job events that arrived before the stream broke are still relayed.
 			}
 		}

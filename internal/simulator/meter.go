@@ -42,9 +42,12 @@ func (s *Simulator) ResolveCell(name string) (backplane.Endpoint, error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return backplane.Endpoint{
-		CellIndex: cellIndex, PlatformIndex: cellIndex / s.config.Fleet.CellsPerPlatform, Address: s.cells[cellIndex].transferAddress,
-	}, nil
+	cell := &s.cells[cellIndex]
+	endpoint := backplane.Endpoint{CellIndex: cellIndex, PlatformIndex: cellIndex / s.config.Fleet.CellsPerPlatform, Address: cell.transferAddress}
+	if cell.session != nil {
+		endpoint.Key = cell.session.backplaneKey
+	}
+	return endpoint, nil
 }
 
 // RecordTransfer implements backplane.Fleet.

@@ -245,6 +245,7 @@ func TestRestartKeepsInjectedChangesUntilReset(t *testing.T) {
 
 func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	rig := startRig(t, func(config *Config) { config.Fleet.BackplaneBitsPerSecond = 8e6 })
+	_, source := rig.attachCell(t, "p0-c0", "")
 	readUntil, receiver := rig.observe(t), listenLoopback(t)
 	sensor, first := rig.attachCell(t, "p1-c0", receiver.Addr().String())
 	requireNoError(t, sensor.Send(&umbrav1.SenseRequest{
@@ -253,8 +254,9 @@ func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	}))
 	readUntil(func(response *umbrav1.ObserveResponse) bool { return len(response.JobEvents) == 1 })
 
-	sender, err := backplane.Dial(rig.ctx, first.BackplaneAddress, "p0-c0", "p1-c0")
+	sender, err := net.Dial("tcp", first.BackplaneAddress)
 	requireNoError(t, err)
+	requireNoError(t, backplane.Handshake(rig.ctx, sender, source.BackplaneKey, "p0-c0", "p1-c0"))
 	go func() {
 		defer sender.Close()
 		_, _ = sender.Write(make([]byte, 300_000))

@@ -156,8 +156,10 @@ type SenseResponse struct {
 	// The host:port of the backplane proxy that transfers pass through. It is set
 	// in the first response. Empty means that cells dial each other directly.
 	BackplaneAddress string `protobuf:"bytes,2,opt,name=backplane_address,json=backplaneAddress,proto3" json:"backplane_address,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The secret with which the cells of this stream authenticate to that proxy.
+	BackplaneKey  []byte `protobuf:"bytes,3,opt,name=backplane_key,json=backplaneKey,proto3" json:"backplane_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SenseResponse) Reset() {
@@ -202,6 +204,13 @@ func (x *SenseResponse) GetBackplaneAddress() string {
 		return x.BackplaneAddress
 	}
 	return ""
+}
+
+func (x *SenseResponse) GetBackplaneKey() []byte {
+	if x != nil {
+		return x.BackplaneKey
+	}
+	return nil
 }
 
 type CellAttachment struct {
@@ -621,10 +630,11 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\vattachments\x18\x01 \x03(\v2\x18.umbra.v1.CellAttachmentR\vattachments\x12(\n" +
 	"\x05draws\x18\x02 \x03(\v2\x12.umbra.v1.CellDrawR\x05draws\x121\n" +
 	"\n" +
-	"job_events\x18\x03 \x03(\v2\x12.umbra.v1.JobEventR\tjobEvents\"o\n" +
+	"job_events\x18\x03 \x03(\v2\x12.umbra.v1.JobEventR\tjobEvents\"\x94\x01\n" +
 	"\rSenseResponse\x121\n" +
 	"\breadings\x18\x01 \x03(\v2\x15.umbra.v1.CellReadingR\breadings\x12+\n" +
-	"\x11backplane_address\x18\x02 \x01(\tR\x10backplaneAddress\"O\n" +
+	"\x11backplane_address\x18\x02 \x01(\tR\x10backplaneAddress\x12#\n" +
+	"\rbackplane_key\x18\x03 \x01(\fR\fbackplaneKey\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xee\x02\n" +

@@ -4,7 +4,8 @@ package agentpb
 import "time"
 
 const (
-	// HeartbeatInterval is the longest time that either side of a session stays silent.
+	// HeartbeatInterval is the longest time that the leader stays silent in a session. The agent
+	// answers when it has been silent too, and so is never silent for twice as long.
 	HeartbeatInterval = 500 * time.Millisecond
 	// MaxMessageBytes bounds one message of a session, in each direction.
 	MaxMessageBytes = 64 << 20

@@ -11,6 +11,11 @@ func (c *Cell) MayRead(objectID uint64, peerCell string) bool {
 	return peerCell == "" || ledger.FindReplica(c.findObject(objectID).getRecord(), peerCell) != nil
 }
 
+// GetDataBytes returns the storage that the schedule reserves for an object.
+func (c *Cell) GetDataBytes(objectID uint64) int64 {
+	return c.findObject(objectID).getRecord().GetReservedBytes()
+}
+
 // BeginPush admits a push of an object from peerCell, and returns the grant for
 // its receipt. The grant is 0 if the schedule does not designate both cells, or
 // not yet. Otherwise nothing of the object is deleted until EndPush, except

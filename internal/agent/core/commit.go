@@ -132,7 +132,8 @@ func (c *Cell) startCapture(j *job) {
 	if ledger.NeedsObject(j.task.Spec) && (record == nil || o.isDeleting()) {
 		return
 	}
-	j.lastSequence++
+	partCount := j.countParts()
+	j.lastSequence += uint64(partCount)
 	k.content = &ledgerpb.Content{Epoch: j.epoch, Sequence: j.lastSequence}
 	k.workDone, k.ticket = j.workDone, j.requestTicket
 	j.capturedWork = j.workDone
@@ -145,14 +146,19 @@ func (c *Cell) startCapture(j *job) {
 		return
 	}
 	o.isStored = true
-	c.startJobOperation(j, &Operation{
+	operation := &Operation{
 		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
-	})
+	}
+	if partCount > 1 {
+		operation.PartCount, operation.Cells = partCount, c.listChain(j, record)
+	}
+	c.startJobOperation(j, operation)
 }
 
 func (c *Cell) completeCapture(j *job, result Result) {
 	k := j.commit
+	k.bytesSent += result.BytesSent
 	if rate := j.getWorkRate(); rate > 0 {
 		c.visitJob(j)
 		j.workDone = max(k.workDone, j.workDone-rate*result.PausedTime)

@@ -90,10 +90,15 @@ type Operation struct {
 	Content *ledgerpb.Content
 	Purpose Purpose
 	Cells   []string
+	// DataBytes bounds the data that the operation reads or writes, as far as the schedule knows.
+	DataBytes int64
 	// WorkDone is the job's total work at a capture, in microjoules.
 	WorkDone int64
 	// OutputCount is the number of outputs that the task had staged before a capture.
 	OutputCount uint64
+	// PartCount, if it exceeds 1, has a capture copy its state along Cells in that many
+	// parts as it goes. All but the last use the sequences before that of Content.
+	PartCount int
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
 	// KeepsLogs tells a stop that the task has finished without this instance's result, so that its logs stay with the object.
@@ -140,7 +145,7 @@ type Result struct {
 	PausedTime int64
 	// Receipts holds one entry for each member of a chain that verified the version.
 	Receipts []*ledgerpb.Receipt
-	// BytesSent counts the bytes that a replication sent to its first hop.
+	// BytesSent counts the bytes that a replication, or a capture in parts, sent to its first hop.
 	BytesSent int64
 	// Versions is the result of a listing.
 	Versions []*ledgerpb.StoredVersion

@@ -228,7 +228,7 @@ func (c *Cell) runInstance(j *job, restored *ledgerpb.Content) {
 }
 
 func (c *Cell) startJobOperation(j *job, operation *Operation) {
-	operation.ID = j.id
+	operation.ID, operation.DataBytes = j.id, c.GetDataBytes(j.id)
 	if operation.Task == nil {
 		operation.Task = j.task
 	}

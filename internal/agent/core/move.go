@@ -25,6 +25,9 @@ const (
 	// So beyond minPausedMoves of them, their data must fit in pausedLinkTime.
 	minPausedMoves = 2
 	pausedLinkTime = 500
+	// A large pre-copy is sent and restored in parts, while the later ones are captured.
+	minPartBytes = 128 << 20
+	maxPartCount = 16
 	// maxDisconnectedPause outlasts a failover.
 	maxDisconnectedPause = 3_000
 )
@@ -47,6 +50,14 @@ type move struct {
 }
 
 func (j *job) isPausedForMove() bool { return j.move != nil && j.move.isPaused }
+
+// countParts returns the number of parts in which the job's commit is captured.
+func (j *job) countParts() int {
+	if j.commit.purpose != PurposePrecopy {
+		return 1
+	}
+	return int(min(max(j.move.unsentBytes/minPartBytes, 1), maxPartCount))
+}
 
 // followMove makes the job's move that of its record.
 func (c *Cell) followMove(j *job) {

@@ -213,6 +213,7 @@ func (c *Cell) releaseObject(o *object) {
 
 func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	operation.ID, o.operation, o.isCancelled = o.id, operation, false
+	operation.DataBytes = o.record.GetReservedBytes()
 	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling()
 	c.countOperation(operation, 1)
 	c.effects.StartOperation(operation)

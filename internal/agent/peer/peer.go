@@ -28,7 +28,7 @@ type Route struct {
 // Handshake authenticates raw, a connection to the transfer address of
 // targetCell. A server passes an empty sourceCell. After an error raw is closed.
 func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, sourceCell, targetCell string) (net.Conn, error) {
-	connection := tls.Client(raw, credentials.NewClientConfig(pki.ExpectCell(targetCell)))
+	connection := newConnection(raw, tls.Client, credentials.NewClientConfig(pki.ExpectCell(targetCell)))
 	err := runHandshake(ctx, raw, func() error {
 		if max(len(sourceCell), len(targetCell)) > math.MaxUint8 {
 			return fmt.Errorf("a cell name exceeds %d bytes", math.MaxUint8)
@@ -45,7 +45,7 @@ func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, 
 
 // Accept is the other side of Handshake. After an error raw is closed.
 func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (net.Conn, Route, error) {
-	connection := tls.Server(raw, credentials.NewServerConfig(pki.ExpectRole(pki.RoleAgent, pki.RoleServer)))
+	connection := newConnection(raw, tls.Server, credentials.NewServerConfig(pki.ExpectRole(pki.RoleAgent, pki.RoleServer)))
 	var route Route
 	err := runHandshake(ctx, raw, func() (err error) {
 		if route, err = readPreface(connection); err != nil {

@@ -662,9 +662,11 @@ func (x *Peer) GetAddress() string {
 
 // Offer describes a version record, which the receiver requests piece by piece.
 type Offer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RecordSize    int64                  `protobuf:"varint,1,opt,name=record_size,json=recordSize,proto3" json:"record_size,omitempty"`
-	PieceDigests  []byte                 `protobuf:"bytes,2,opt,name=piece_digests,json=pieceDigests,proto3" json:"piece_digests,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RecordSize   int64                  `protobuf:"varint,1,opt,name=record_size,json=recordSize,proto3" json:"record_size,omitempty"`
+	PieceDigests []byte                 `protobuf:"bytes,2,opt,name=piece_digests,json=pieceDigests,proto3" json:"piece_digests,omitempty"`
+	// Pieces and chunks that the receiver need not request. A small version is all here.
+	InlineChunks  [][]byte `protobuf:"bytes,3,rep,name=inline_chunks,json=inlineChunks,proto3" json:"inline_chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *Offer) GetRecordSize() int64 {
 func (x *Offer) GetPieceDigests() []byte {
 	if x != nil {
 		return x.PieceDigests
+	}
+	return nil
+}
+
+func (x *Offer) GetInlineChunks() [][]byte {
+	if x != nil {
+		return x.InlineChunks
 	}
 	return nil
 }
@@ -1160,11 +1169,12 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"join_token\x18\b \x01(\tR\tjoinToken\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"M\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"r\n" +
 	"\x05Offer\x12\x1f\n" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
-	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\"3\n" +
+	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"3\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"9\n" +

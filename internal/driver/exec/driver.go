@@ -56,7 +56,7 @@ func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, er
 		return nil, errors.New("exec.command is empty")
 	}
 	// The job may be another user than the agent.
-	if err := os.Chmod(job.InputDirectory, 0o755); err != nil {
+	if err := errors.Join(os.Chmod(job.InputDirectory, 0o755), os.MkdirAll(job.ScratchDirectory, 0o700)); err != nil {
 		return nil, err
 	}
 	started, err := startInstance(ctx, job, d.buildSandboxSpec(job))
