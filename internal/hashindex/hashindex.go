@@ -81,14 +81,14 @@ func (t *Table[V]) Delete(hash uint64, matches func(V) bool) {
 	}
 }
 
-// Prefetch loads the first slots that an operation on hash reads.
-func (t *Table[V]) Prefetch(hash uint64) prefetch.Sink {
-	p, tag := t.locate(hash)
-	if len(p.slots) == 0 {
-		return 0
+// Prefetch loads the first slots that an operation on each of hashes reads.
+func (t *Table[V]) Prefetch(hashes []uint64) (sink prefetch.Sink) {
+	for _, hash := range hashes {
+		if p, tag := t.locate(hash); len(p.slots) > 0 {
+			sink += prefetch.Sink(p.slots[tag&p.getMask()].tag + p.slots[(tag+2)&p.getMask()].tag)
+		}
 	}
-	mask := p.getMask()
-	return prefetch.Sink(p.slots[tag&mask].tag + p.slots[(tag+2)&mask].tag)
+	return sink
 }
 
 // ScanPartition yields the values of one partition, in no particular order.

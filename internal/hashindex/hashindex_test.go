@@ -55,3 +55,21 @@ func checkContent(t *testing.T, table *Table[uint64], expected []uint64) {
 		t.Fatalf("%d values take %d slots, expected at most %d", len(expected), slotCount, limit)
 	}
 }
+
+func TestNamesAgreeWithMap(t *testing.T) {
+	random, names, expected := rand.New(rand.NewPCG(1, 1)), &Names[int]{}, map[string]*int{}
+	for step := range 10_000 {
+		name := []string{"", "a", "b", "ab"}[random.IntN(4)]
+		switch random.IntN(4) {
+		case 0:
+			names.Put(name, &step)
+			expected[name] = &step
+		case 1:
+			names.Delete(name)
+			delete(expected, name)
+		}
+		if actual := names.Get(name); actual != expected[name] || !slices.Equal(names.List(), slices.Sorted(maps.Keys(expected))) {
+			t.Fatalf("step %d: %q has %v among %q, expected %v", step, name, actual, names.List(), expected)
+		}
+	}
+}

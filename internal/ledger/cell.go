@@ -12,6 +12,9 @@ import (
 // Only this package changes it.
 type Cell struct {
 	Record *ledgerpb.Cell
+	// Name and isLost repeat the record, which is rarely in the processor's cache.
+	Name   string
+	isLost bool
 	// Timeline holds the customers' share: its limits exclude the safety share,
 	// which therefore no reservation can touch.
 	Timeline timeline.Timeline
@@ -25,7 +28,7 @@ type Cell struct {
 	ReservedStorage int64
 
 	state              *State
-	taskIDs, objectIDs idSet
+	taskIDs, objectIDs IDSet
 }
 
 // Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
@@ -87,7 +90,7 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 
 // countTask adds task to the cell's totals, multiplied by sign, which is 1 or -1.
 func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
-	AddReservations(&c.Timeline, task, c.Record.Name, sign)
+	AddReservations(&c.Timeline, task, c.Name, sign)
 	if task.Status != ledgerpb.Status_STATUS_STARTED {
 		return
 	}
@@ -95,7 +98,7 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 		c.MoveCount += int(sign)
 	}
 	c.ReservedMemory += sign * task.Spec.MemoryBytes
-	if task.Cell == c.Record.Name {
+	if task.Cell == c.Name {
 		c.JobCount += int(sign)
 	}
 }
@@ -105,14 +108,15 @@ func (c *Cell) rebuildTimeline() {
 	c.Timeline = timeline.New()
 	c.Timeline.SetLimits(ComputeCustomerLimits(c.Record))
 	for task := range c.Tasks() {
-		AddReservations(&c.Timeline, task, c.Record.Name, 1)
+		AddReservations(&c.Timeline, task, c.Name, 1)
 	}
 }
 
-// idSet is a small set of ids in ascending order.
-type idSet []uint64
+// IDSet is a small set of ids in ascending order.
+type IDSet []uint64
 
-func (s *idSet) add(id uint64) {
+// Add inserts id if it is absent.
+func (s *IDSet) Add(id uint64) {
 	// A new record has the highest id, and a search would miss the cache several times.
 	if len(*s) == 0 || id > (*s)[len(*s)-1] {
 		*s = append(*s, id)
@@ -121,13 +125,14 @@ func (s *idSet) add(id uint64) {
 	}
 }
 
-func (s *idSet) remove(id uint64) {
+// Remove deletes id if it is present.
+func (s *IDSet) Remove(id uint64) {
 	if index, found := slices.BinarySearch(*s, id); found {
 		*s = slices.Delete(*s, index, index+1)
 	}
 }
 
-func readRecords[R any](ids idSet, read func(id uint64) R) iter.Seq[R] {
+func readRecords[R any](ids IDSet, read func(id uint64) R) iter.Seq[R] {
 	return func(yield func(R) bool) {
 		for _, id := range ids {
 			if !yield(read(id)) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -31,6 +32,8 @@ type Change struct {
 	// Policy is zero unless the transaction has one.
 	Policy Replacement[ledgerpb.Policy]
 
+	// onlyTask is the storage of Tasks in the usual change, which saves an allocation.
+	onlyTask         [1]Replacement[ledgerpb.Task]
 	previousSequence uint64
 	previousTime     int64
 }
@@ -38,7 +41,7 @@ type Change struct {
 // Apply checks the transaction against the invariants and applies it. On
 // error, the state is unchanged.
 func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
-	return s.ApplyEncoded(transaction, encodeTransaction(transaction))
+	return s.ApplyEncoded(transaction, s.encodeTransaction(transaction))
 }
 
 // ApplyEncoded is Apply for a caller that has decoded transaction from encoded.
@@ -59,7 +62,7 @@ func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) 
 // Load installs stored records without checks, and adopts the transaction's
 // sequence and time. A cell must be loaded with or before the tasks and objects that name it.
 func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
-	change := s.describeChange(transaction, encodeTransaction(transaction))
+	change := s.describeChange(transaction, s.encodeTransaction(transaction))
 	s.install(change)
 	s.sequence, s.time = transaction.Sequence, transaction.Time
 	return change
@@ -80,7 +83,7 @@ func (s *State) Revert(change *Change) *Change {
 	for _, task := range inverse.Tasks {
 		restored.Tasks = append(restored.Tasks, cmp.Or(task.New, &ledgerpb.Task{}))
 	}
-	inverse.Encoded = encodeTransaction(restored)
+	inverse.Encoded = s.encodeTransaction(restored)
 	s.install(inverse)
 	s.sequence, s.time = change.previousSequence, change.previousTime
 	// Time moves back, so the timelines that Apply trimmed need their earlier steps again.
@@ -98,11 +101,16 @@ func invert[R any](replacements []Replacement[R]) []Replacement[R] {
 
 func (s *State) describeChange(transaction *ledgerpb.Transaction, encoded []byte) *Change {
 	change := &Change{Transaction: transaction, Encoded: encoded, previousSequence: s.sequence, previousTime: s.time}
-	change.Tasks = pairRecords(transaction.Tasks, func(task *ledgerpb.Task) (*ledgerpb.Task, bool) {
-		return s.tasks.peek(task.Id), !IsFinished(task)
-	})
+	change.Tasks = change.onlyTask[:0]
+	for _, task := range transaction.Tasks {
+		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}
+		if !IsFinished(task) {
+			replacement.New = task
+		}
+		change.Tasks = append(change.Tasks, replacement)
+	}
 	change.Cells = pairRecords(transaction.Cells, func(record *ledgerpb.Cell) (*ledgerpb.Cell, bool) {
-		if cell := s.cells[record.Name]; cell != nil {
+		if cell := s.cells.Get(record.Name); cell != nil {
 			return cell.Record, !record.Deleted
 		}
 		return nil, !record.Deleted
@@ -151,7 +159,7 @@ func (s *State) install(change *Change) {
 	}
 	for _, cell := range change.Cells {
 		if cell.New == nil && cell.Old != nil {
-			delete(s.cells, cell.Old.Name)
+			s.cells.Delete(cell.Old.Name)
 			s.sortedCells.Delete(cell.Old.Name)
 		}
 	}
@@ -181,13 +189,13 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 	if record == nil {
 		return
 	}
-	cell := s.cells[record.Name]
+	cell := s.cells.Get(record.Name)
 	if cell == nil {
-		cell = &Cell{Timeline: timeline.New(), state: s}
-		s.cells[record.Name] = cell
+		cell = &Cell{Name: strings.Clone(record.Name), Timeline: timeline.New(), state: s}
+		s.cells.Put(cell.Name, cell)
 		s.sortedCells.Set(record.Name, cell)
 	}
-	cell.Record = record
+	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 }
 
@@ -206,13 +214,13 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], encoded []by
 	old, task := replacement.Old, replacement.New
 	s.visitTaskCells(old, func(cell *Cell) {
 		cell.countTask(old, -1)
-		if name := cell.Record.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
-			cell.taskIDs.remove(old.Id)
+		if name := cell.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
+			cell.taskIDs.Remove(old.Id)
 		}
 	})
 	s.visitTaskCells(task, func(cell *Cell) {
 		cell.countTask(task, 1)
-		cell.taskIDs.add(task.Id)
+		cell.taskIDs.Add(task.Id)
 	})
 	switch {
 	case task != nil:
@@ -225,16 +233,16 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], encoded []by
 func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 	old, object := replacement.Old, replacement.New
 	for _, replica := range old.GetReplicas() {
-		cell := s.cells[replica.Cell]
+		cell := s.cells.Get(replica.Cell)
 		cell.ReservedStorage -= old.ReservedBytes
 		if FindReplica(object, replica.Cell) == nil {
-			cell.objectIDs.remove(old.Id)
+			cell.objectIDs.Remove(old.Id)
 		}
 	}
 	for _, replica := range object.GetReplicas() {
-		cell := s.cells[replica.Cell]
+		cell := s.cells.Get(replica.Cell)
 		cell.ReservedStorage += object.ReservedBytes
-		cell.objectIDs.add(object.Id)
+		cell.objectIDs.Add(object.Id)
 	}
 	switch {
 	case object != nil:
@@ -251,10 +259,10 @@ func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 // visitTaskCells calls visit for the task's cell and move target. task may be nil.
 func (s *State) visitTaskCells(task *ledgerpb.Task, visit func(*Cell)) {
 	if name := task.GetCell(); name != "" {
-		visit(s.cells[name])
+		visit(s.cells.Get(name))
 	}
 	if name := task.GetMove().GetTarget(); name != "" {
-		visit(s.cells[name])
+		visit(s.cells.Get(name))
 	}
 }
 
@@ -267,7 +275,7 @@ func (s *State) visitBudgetedCells(change *Change, visit func(*Cell)) {
 		}
 	}
 	for _, cell := range change.Cells {
-		visitExisting(s.cells[cmp.Or(cell.New, cell.Old).GetName()])
+		visitExisting(s.cells.Get(cmp.Or(cell.New, cell.Old).GetName()))
 	}
 	for _, task := range change.Tasks {
 		s.visitTaskCells(task.Old, visitExisting)

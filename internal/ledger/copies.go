@@ -42,7 +42,7 @@ func (s *State) countEligibleCells() int {
 
 // IsCurrent reports whether the replica's cell still has the disk on which it was designated.
 func (s *State) IsCurrent(replica *ledgerpb.Replica) bool {
-	cell := s.cells[replica.Cell]
+	cell := s.cells.Get(replica.Cell)
 	return cell != nil && cell.Record.Incarnation == replica.Incarnation
 }
 
@@ -70,7 +70,7 @@ func (s *State) AreSufficientHolders(holders []string, source string) bool {
 	copyCount, eligibleCount := 0, s.countEligibleCells()
 	var platforms []string
 	for _, name := range holders {
-		cell := s.cells[name].Record
+		cell := s.cells.Get(name).Record
 		if !IsDurable(cell) {
 			if name != source {
 				continue

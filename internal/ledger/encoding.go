@@ -11,6 +11,8 @@ import (
 // transactionTasksField is the number of ledgerpb.Transaction.Tasks.
 const transactionTasksField protowire.Number = 3
 
+const encodingBufferBytes = 16 << 10
+
 // FieldScanner finds the encodings of the elements of a repeated message field
 // in the encoding of their parent, which saves encoding them again.
 type FieldScanner struct {
@@ -41,9 +43,15 @@ func (f *FieldScanner) ScanNext() []byte {
 // ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
 func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
 
-func encodeTransaction(transaction *ledgerpb.Transaction) []byte {
-	encoded, err := transaction.MarshalVT()
-	if err != nil {
+// encodeTransaction returns an encoding that shares one allocation with those of its neighbors.
+func (s *State) encodeTransaction(transaction *ledgerpb.Transaction) []byte {
+	size := transaction.SizeVT()
+	if size > len(s.encodingBuffer) {
+		s.encodingBuffer = make([]byte, max(size, encodingBufferBytes))
+	}
+	encoded := s.encodingBuffer[:size:size]
+	s.encodingBuffer = s.encodingBuffer[size:]
+	if _, err := transaction.MarshalToSizedBufferVT(encoded); err != nil {
 		// The generated code has no check that could fail.
 		panic(fmt.Sprintf("encode transaction %d: %v", transaction.Sequence, err))
 	}

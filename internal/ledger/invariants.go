@@ -65,7 +65,7 @@ func (s *State) checkCell(transaction *ledgerpb.Transaction, old, cell *ledgerpb
 		return fmt.Errorf("empty name, changed platform or lower incarnation: %w", ErrMalformed)
 	}
 	if cell.Deleted {
-		if live := s.cells[cell.Name]; live == nil || live.TaskCount() > 0 || live.ObjectCount() > 0 {
+		if live := s.cells.Get(cell.Name); live == nil || live.TaskCount() > 0 || live.ObjectCount() > 0 {
 			return fmt.Errorf("deleted while absent or in use: %w", ErrMalformed)
 		}
 		return nil
@@ -118,7 +118,7 @@ func (s *State) checkTotals(change *Change) error {
 }
 
 func checkCellBudget(cell *Cell, now int64) error {
-	name := cell.Record.Name
+	name := cell.Name
 	cell.Timeline.Trim(now)
 	if step, found := cell.Timeline.FindOvercommit(now); found {
 		return fmt.Errorf("cell %q at time %d: reserved=%+v limit=%+v: %w",
@@ -127,7 +127,7 @@ func checkCellBudget(cell *Cell, now int64) error {
 	if cell.TaskCount() > MaxTasksPerCell {
 		return fmt.Errorf("cell %q has %d tasks, limit %d: %w", name, cell.TaskCount(), MaxTasksPerCell, ErrOvercommitted)
 	}
-	if cell.JobCount > 0 && cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_LOST {
+	if cell.JobCount > 0 && cell.isLost {
 		return fmt.Errorf("cell %q is lost with %d unfenced jobs: %w", name, cell.JobCount, ErrEpochMismatch)
 	}
 	return nil
@@ -140,7 +140,7 @@ func (s *State) hasCell(transaction *ledgerpb.Transaction, name string) bool {
 			return !cell.Deleted
 		}
 	}
-	return s.cells[name] != nil
+	return s.cells.Get(name) != nil
 }
 
 func hasDuplicate[R any, K comparable](records []R, getKey func(R) K) bool {

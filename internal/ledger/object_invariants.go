@@ -55,7 +55,7 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		}
 	}
 	for _, replica := range object.Replicas {
-		cell := s.cells[replica.Cell]
+		cell := s.cells.Get(replica.Cell)
 		if FindReplica(old, replica.Cell) == nil && !replica.Verified && cell.ReservedStorage > cell.Record.Agent.GetStorageBytes() {
 			return fmt.Errorf("cell %q: reserved storage=%d, limit=%d: %w",
 				replica.Cell, cell.ReservedStorage, cell.Record.Agent.GetStorageBytes(), ErrOvercommitted)

@@ -6,66 +6,66 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
-// PrefetchCount is the number of tasks whose records and cells fit in a core's own cache with room to spare.
-const PrefetchCount = 32
+const (
+	// PrefetchCount is the number of tasks whose records and cells fit in a core's own cache with room to spare.
+	PrefetchCount = 32
+	// prefetchedSteps of a timeline cover most changes. The processor foresees a longer scan by itself.
+	prefetchedSteps = 16
+)
 
-// PrefetchTasks decodes the tasks with the first PrefetchCount ids, and loads into the
-// processor's caches what a change to each reads. Each loop follows one level of pointers.
-func (s *State) PrefetchTasks(ids []uint64) (sink prefetch.Sink) {
-	ids = ids[:min(len(ids), PrefetchCount)]
+// PrefetchKeys holds the hashes under which the indexes have the tasks that are about to change.
+type PrefetchKeys struct {
+	IDs, Requests, Tenants, Cells []uint64
+}
+
+// Reset empties the lists, and keeps their storage.
+func (k *PrefetchKeys) Reset() {
+	k.IDs, k.Requests, k.Tenants, k.Cells = k.IDs[:0], k.Requests[:0], k.Tenants[:0], k.Cells[:0]
+}
+
+// AddRequest adds the keys of a task that has no cell yet.
+func (k *PrefetchKeys) AddRequest(id uint64, tenant, requestID string) {
+	k.IDs = append(k.IDs, hashindex.HashNumber(id))
+	k.Requests = append(k.Requests, HashRequest(tenant, requestID))
+	k.Tenants = append(k.Tenants, hashindex.HashName(tenant))
+}
+
+// AddTask adds the keys of task.
+func (k *PrefetchKeys) AddTask(task *ledgerpb.Task) {
+	k.AddRequest(task.Id, task.Tenant, task.RequestId)
+	k.Cells = append(k.Cells, hashindex.HashName(task.Cell))
+}
+
+// PrefetchTasks decodes the live tasks among ids, and adds them to keys. Each loop follows one level of pointers.
+func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.Sink) {
+	hashes := make([]uint64, 0, PrefetchCount)
 	for _, id := range ids {
-		sink += s.tasks.byID.Prefetch(hashindex.HashNumber(id))
+		hashes = append(hashes, hashindex.HashNumber(id))
 	}
+	sink = s.tasks.byID.Prefetch(hashes)
 	records := make([][]byte, 0, PrefetchCount)
-	for _, id := range ids {
-		if entry := s.tasks.findEntry(id); entry != nil {
+	for _, hash := range hashes {
+		if entry := s.tasks.byID.Find(hash, nil); entry != nil {
 			records = append(records, entry.encoded)
 		}
 	}
 	for _, record := range records {
 		sink += prefetch.Slice(record)
 	}
-	tasks := make([]*ledgerpb.Task, 0, PrefetchCount)
 	for _, id := range ids {
 		if task := s.tasks.get(id); task != nil {
-			tasks = append(tasks, task)
+			keys.AddTask(task)
 		}
-	}
-	return sink + s.PrefetchIndexes(tasks)
-}
-
-// PrefetchIndexes loads the index entries and the cells of the first PrefetchCount records.
-func (s *State) PrefetchIndexes(tasks []*ledgerpb.Task) (sink prefetch.Sink) {
-	tasks = tasks[:min(len(tasks), PrefetchCount)]
-	hashes := make([]uint64, 0, PrefetchCount)
-	for _, task := range tasks {
-		hashes = append(hashes, HashRequest(task.Tenant, task.RequestId))
-	}
-	for index, hash := range hashes {
-		sink += s.tasks.byRequest.Prefetch(hash) + s.tasks.byID.Prefetch(hashindex.HashNumber(tasks[index].Id))
-	}
-	cells := make([]*Cell, 0, PrefetchCount)
-	for _, task := range tasks {
-		if cell := s.cells[task.Cell]; cell != nil {
-			cells = append(cells, cell)
-		}
-	}
-	for _, cell := range cells {
-		sink += prefetch.Struct(cell)
-	}
-	for _, cell := range cells {
-		sink += prefetch.Struct(cell.Record) + prefetch.Slice(cell.Timeline.Steps(0)) + prefetch.Slice(cell.taskIDs)
-	}
-	for _, cell := range cells {
-		sink += prefetch.Struct(cell.Record.Telemetry) + prefetch.Struct(cell.Record.Agent)
 	}
 	return sink
 }
 
-// PrefetchSubmissions loads the index entries that the next new tasks get. hashes holds HashRequest of each.
-func (s *State) PrefetchSubmissions(hashes []uint64) (sink prefetch.Sink) {
-	for index, hash := range hashes {
-		sink += s.tasks.byRequest.Prefetch(hash) + s.tasks.byID.Prefetch(hashindex.HashNumber(s.sequence+1+uint64(index)))
+// PrefetchIndexes loads into the processor's caches the index entries and the cells under keys.
+func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
+	cells, sink := s.cells.Prefetch(keys.Cells, make([]*Cell, 0, PrefetchCount))
+	sink += s.tasks.byID.Prefetch(keys.IDs) + s.tasks.byRequest.Prefetch(keys.Requests)
+	for _, cell := range cells {
+		sink += cell.Timeline.Prefetch(prefetchedSteps) + prefetch.Slice(cell.taskIDs)
 	}
 	return sink
 }

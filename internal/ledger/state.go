@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -28,11 +29,14 @@ type State struct {
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
 	artifactIDs map[tenantKey]uint64
-	cells       map[string]*Cell
+	cells       hashindex.Names[Cell]
 	sortedCells btree.Map[string, *Cell]
 	quotas      map[string]*ledgerpb.Quota
 	settings    btree.Map[string, *ledgerpb.Setting]
 	policy      *ledgerpb.Policy
+
+	// encodingBuffer has room for the encodings of the next transactions.
+	encodingBuffer []byte
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int
@@ -47,7 +51,6 @@ func NewState() *State {
 	return &State{
 		objects:           map[uint64]*ledgerpb.Object{},
 		artifactIDs:       map[tenantKey]uint64{},
-		cells:             map[string]*Cell{},
 		quotas:            map[string]*ledgerpb.Quota{},
 		policy:            &ledgerpb.Policy{},
 		durableCellCounts: map[string]int{},
@@ -103,10 +106,10 @@ func (s *State) Objects() []*ledgerpb.Object {
 }
 
 // Cell returns the cell with the given name, or nil.
-func (s *State) Cell(name string) *Cell { return s.cells[name] }
+func (s *State) Cell(name string) *Cell { return s.cells.Get(name) }
 
 // CellCount returns the number of cells.
-func (s *State) CellCount() int { return len(s.cells) }
+func (s *State) CellCount() int { return s.cells.Count() }
 
 // Cells yields the cells in order of name, from the first whose name is at least from.
 func (s *State) Cells(from string) iter.Seq[*Cell] { return ascendValues(&s.sortedCells, from) }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"hash/maphash"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
@@ -32,12 +31,9 @@ type taskEntry struct {
 	decoded *ledgerpb.Task
 }
 
-// requestSeed keeps clients from choosing request IDs that collide. As with the seed of a Go map, no result depends on it.
-var requestSeed = maphash.MakeSeed()
-
 // HashRequest returns a hash of a task's key that is valid within this process.
 func HashRequest(tenant, requestID string) uint64 {
-	return hashindex.HashNumber(maphash.String(requestSeed, tenant)) ^ maphash.String(requestSeed, requestID)
+	return hashindex.HashNumber(hashindex.HashName(tenant)) ^ hashindex.HashName(requestID)
 }
 
 func (t *taskTable) findEntry(id uint64) *taskEntry {

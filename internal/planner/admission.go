@@ -192,7 +192,7 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
 		isAsRequested := isAsRequested(now, task, appendGrants(nil, task.Reservation, now))
-		decideWithCause(now, task, p.findObstacle(now, task, p.fleet.cells[task.Cell], isAsRequested))
+		decideWithCause(now, task, p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
 	default:
 		search := p.newSearch(now, task)
 		search.run(p.listPreferredCells(task))

@@ -25,7 +25,7 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
 		return
 	}
-	why := p.findObstacle(now, task, p.fleet.cells[task.Cell], false)
+	why := p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), false)
 	if replaceProfile(now, task, nil); now >= computeExpiry(task) {
 		p.rejectExpired(now, task, why)
 	} else {
@@ -38,7 +38,7 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 // no longer covers, a covering profile on its own cell if it can. It returns
 // the next revisions of the tasks that make room.
 func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*ledgerpb.Task, bool) {
-	cell, owner := p.fleet.cells[task.Cell], p.getTenant(task.Tenant)
+	cell, owner := p.fleet.cells.Get(task.Cell), p.getTenant(task.Tenant)
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
 		return nil, false
 	}

@@ -59,7 +59,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		p.revokeBookings(now, cell)
 		return true
 	}
-	if cell.slowedCount > 0 {
+	if len(cell.slowedIDs) > 0 {
 		p.speedUpTasks(now, cell)
 	}
 	return p.fillCell(now, cell, tierWithinShare) && p.fillCell(now, cell, tierOverShare)
@@ -76,7 +76,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 		}
 	}
 	next := min(now+maxVisitDelay, p.findStalenessTime(cell), cell.nextLimitAt)
-	if cell.slowedCount > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
+	if len(cell.slowedIDs) > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)
 		}
@@ -101,8 +101,8 @@ func (p *Planner) revokeBookings(now int64, cell *cellEntry) {
 // speedUpTasks gives free load to the cell's throttled, suspended and uncovered tasks.
 func (p *Planner) speedUpTasks(now int64, cell *cellEntry) {
 	var slowed []*ledgerpb.Task
-	for task := range cell.Tasks() {
-		if ledger.IsStarted(task) && task.Move == nil && isSlowed(task) && computeRemainingWork(now, task) > 0 {
+	for _, id := range cell.slowedIDs {
+		if task := p.state.Task(id); task.Move == nil && computeRemainingWork(now, task) > 0 {
 			slowed = append(slowed, task)
 		}
 	}

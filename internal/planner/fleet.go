@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -21,9 +22,7 @@ const minLargePercent = 2
 // does. The leader re-ranks the marked cells before it searches, and visits
 // them in Tick to hand their free load to waiting tasks.
 type fleet struct {
-	cells map[string]*cellEntry
-	// lastCell saves the map lookup when consecutive changes name one cell.
-	lastCell  *cellEntry
+	cells     hashindex.Names[cellEntry]
 	all       *pool
 	platforms map[string]*pool
 	// unranked and changed list the cells with isUnranked and isChanged.
@@ -68,8 +67,8 @@ type cellEntry struct {
 	heapIndex             int32
 	isUnranked, isChanged bool
 	isRemoved             bool
-	// slowedCount counts the started tasks with less than full power or too short a profile.
-	slowedCount int32
+	// slowedIDs holds the started tasks with less than full power or too short a profile.
+	slowedIDs ledger.IDSet
 	// countedPower is the cell's term of fleet.power.
 	countedPower  int64
 	criticalPower int64
@@ -87,17 +86,9 @@ type cellEntry struct {
 
 func newFleet() fleet {
 	return fleet{
-		cells:     map[string]*cellEntry{},
 		all:       &pool{byFreeLoad: loadIndex{level: fleetLevel}},
 		platforms: map[string]*pool{},
 	}
-}
-
-func (f *fleet) getCell(name string) *cellEntry {
-	if f.lastCell == nil || f.lastCell.name != name {
-		f.lastCell = f.cells[name]
-	}
-	return f.lastCell
 }
 
 func (f *fleet) getOrAddPlatform(name string) *pool {
@@ -112,10 +103,10 @@ func (f *fleet) getOrAddPlatform(name string) *pool {
 // putCell observes the replacement of old, which may be nil, by the cell's present record.
 func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	record := cell.Record
-	entry := f.cells[record.Name]
+	entry := f.cells.Get(record.Name)
 	if entry == nil {
-		entry = &cellEntry{Cell: cell, name: record.Name, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
-		f.cells[record.Name] = entry
+		entry = &cellEntry{Cell: cell, name: cell.Name, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
+		f.cells.Put(cell.Name, entry)
 		f.all.members = append(f.all.members, entry)
 		entry.platform.members = append(entry.platform.members, entry)
 	}
@@ -131,9 +122,9 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 }
 
 func (f *fleet) removeCell(name string) {
-	entry := f.cells[name]
-	delete(f.cells, name)
-	entry.isRemoved, entry.isSchedulable, f.lastCell = true, false, nil
+	entry := f.cells.Get(name)
+	f.cells.Delete(name)
+	entry.isRemoved, entry.isSchedulable = true, false
 	f.power -= entry.countedPower
 	f.visits.remove(entry)
 	for _, pool := range []*pool{f.all, entry.platform} {
@@ -156,18 +147,20 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 	if f.liveBySize[getSizeClass(task.Spec.Power)] += int(sign); task.Cell == "" {
 		return
 	}
-	cell := f.getCell(task.Cell)
+	cell := f.cells.Get(task.Cell)
 	f.markChanged(cell)
 	if target := task.Move.GetTarget(); target != "" {
-		f.markChanged(f.cells[target])
+		f.markChanged(f.cells.Get(target))
 	}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power
 	}
 	if !ledger.IsStarted(task) {
 		cell.bookedMemory += sign * task.Spec.MemoryBytes
+	} else if sign < 0 {
+		cell.slowedIDs.Remove(task.Id)
 	} else if isSlowed(task) {
-		cell.slowedCount += int32(sign)
+		cell.slowedIDs.Add(task.Id)
 	}
 }
 

@@ -101,7 +101,7 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 	result := &ledgerpb.Result{}
 	for _, publication := range command.Publications {
 		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
-		cell := p.fleet.cells[publication.Cell]
+		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
 			record = copyCell(cell.Record)
 		}

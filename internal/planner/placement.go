@@ -52,7 +52,7 @@ func (s *search) run(preferredCells []string) {
 	}
 	fleet.rankCells(s.now)
 	for _, name := range preferredCells {
-		cell := fleet.cells[name]
+		cell := fleet.cells.Get(name)
 		if cell != nil && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Record.Platform)) && s.probe(cell) {
 			return
 		}

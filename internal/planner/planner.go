@@ -11,6 +11,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -55,7 +56,7 @@ type scratch struct {
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), tenants: newTenantIndex(), backlog: newBacklog(), margins: newMargins()}
+	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
 	p.custodian = newCustodian(p)
 	cells, objects := &ledger.Change{}, &ledger.Change{}
 	for cell := range state.Cells("") {
@@ -111,6 +112,13 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if task != nil && needsWaiter(task) {
 		p.addWaiter(task, owner)
 	}
+}
+
+// PrefetchIndexes loads into the processor's caches the cells and the tenants under keys.
+func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) prefetch.Sink {
+	_, cellSink := p.fleet.cells.Prefetch(keys.Cells, make([]*cellEntry, 0, ledger.PrefetchCount))
+	_, tenantSink := p.tenants.byName.Prefetch(keys.Tenants, make([]*tenant, 0, ledger.PrefetchCount))
+	return cellSink + tenantSink
 }
 
 // BecomeLeader restarts the timers that are not in the ledger. The caller has
@@ -185,10 +193,11 @@ func (p *Planner) RecordHeartbeat(now int64, cell string) {
 	p.custodian.recordHeartbeat(max(now, p.state.Time()), cell)
 }
 
-// TakeChanges returns, in order, the changes that the planner has applied since the last call.
+// TakeChanges returns, in order, the changes that the planner has applied since
+// the last call. The slice is valid until the next Execute or Tick.
 func (p *Planner) TakeChanges() []*ledger.Change {
 	changes := p.changes
-	p.changes = nil
+	p.changes = changes[:0]
 	return changes
 }
 
@@ -202,7 +211,14 @@ func (p *Planner) TakeErrors() []error {
 
 // newTransaction returns the ledger's next transaction, with the given tasks.
 func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.Transaction {
-	return &ledgerpb.Transaction{Sequence: p.state.Sequence() + 1, Time: now, Tasks: tasks}
+	// The usual transaction has one task, and takes one allocation.
+	block := &struct {
+		transaction ledgerpb.Transaction
+		tasks       [1]*ledgerpb.Task
+	}{}
+	transaction := &block.transaction
+	transaction.Sequence, transaction.Time, transaction.Tasks = p.state.Sequence()+1, now, append(block.tasks[:0], tasks...)
+	return transaction
 }
 
 // commit applies the transaction and observes it. On error, the state is

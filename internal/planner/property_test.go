@@ -101,10 +101,12 @@ func (s *testShard) checkDeferrals() {
 // describeIndexes lists what the planner derives from the records alone.
 func describeIndexes(p *Planner) string {
 	var lines []string
-	for name, cell := range p.fleet.cells {
-		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedCount, cell.criticalPower, cell.bookedMemory))
+	for _, name := range p.fleet.cells.List() {
+		cell := p.fleet.cells.Get(name)
+		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedIDs, cell.criticalPower, cell.bookedMemory))
 	}
-	for name, owner := range p.tenants.byName {
+	for _, name := range p.tenants.byName.List() {
+		owner := p.tenants.byName.Get(name)
 		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
 	}
 	for key, counts := range p.margins.burstSizes {

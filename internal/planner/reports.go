@@ -23,6 +23,9 @@ const (
 	exitTimeout = 10 * 60_000
 )
 
+// emptyResult is shared by the reports that succeed. No caller modifies a result.
+var emptyResult = &ledgerpb.Result{}
+
 // recordProgress corrects the estimate of a started task's work, and extends
 // its reservation if that no longer covers it.
 func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.ProgressReport) *ledgerpb.Result {
@@ -34,20 +37,20 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
 		if task.WorkTime < getReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*profilePadding {
-			return &ledgerpb.Result{}
+			return emptyResult
 		}
 		task.Failure = fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
 		finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
-		return p.commitResult(p.newTransaction(now, task), &ledgerpb.Result{})
+		return p.commitResult(p.newTransaction(now, task), emptyResult)
 	}
 	if computeUncoveredWork(task) == computeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
-		return &ledgerpb.Result{}
+		return emptyResult
 	}
 	var displaced []*ledgerpb.Task
 	if computeUncoveredWork(task) > 0 && task.Move == nil {
 		displaced, _ = p.continueTask(now, task, forcePostpone)
 	}
-	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{})
+	return p.commitResult(p.newTransaction(now, append(displaced, task)...), emptyResult)
 }
 
 // extendWork grants task, a new record that has done all its work without
@@ -84,7 +87,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	}
 	if report.Interrupted || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
 		p.custodian.releaseCell(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
-		return p.commitResult(transaction, &ledgerpb.Result{})
+		return p.commitResult(transaction, emptyResult)
 	}
 	if refusal := p.custodian.acceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
 		return refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
@@ -94,7 +97,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
 	}
-	return p.commitResult(transaction, &ledgerpb.Result{})
+	return p.commitResult(transaction, emptyResult)
 }
 
 // canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.

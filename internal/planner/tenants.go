@@ -2,12 +2,11 @@ package planner
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/tidwall/btree"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -53,7 +52,7 @@ type tenant struct {
 }
 
 type tenantIndex struct {
-	byName        map[string]*tenant
+	byName        hashindex.Names[tenant]
 	totalWeight   int64
 	criticalPower int64
 	// underShare lists the tenants with demoted waiters whose usage has fallen.
@@ -61,8 +60,6 @@ type tenantIndex struct {
 	// largest is the tenant that had the most power when it last gained some. It may be nil.
 	largest *tenant
 }
-
-func newTenantIndex() tenantIndex { return tenantIndex{byName: map[string]*tenant{}} }
 
 // quota is a tenant's quota with the defaults filled in. Zero is unlimited, or for criticalPower the share.
 type quota struct {
@@ -82,7 +79,7 @@ func (p *Planner) getQuota(name string) quota {
 
 // getTenant returns the named tenant, which is not in the index if it has no live task.
 func (p *Planner) getTenant(name string) *tenant {
-	if owner := p.tenants.byName[name]; owner != nil {
+	if owner := p.tenants.byName.Get(name); owner != nil {
 		return owner
 	}
 	return &tenant{name: name, weight: p.getQuota(name).weight}
@@ -92,14 +89,14 @@ func (p *Planner) getTenant(name string) *tenant {
 func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 	index, owner := &p.tenants, p.getTenant(cmp.Or(task, old).Tenant)
 	if owner.liveTasks == 0 {
-		index.byName[owner.name] = owner
+		index.byName.Put(owner.name, owner)
 		index.totalWeight += owner.weight
 	}
 	power, work := owner.power, owner.reservedWork
 	index.countTask(owner, old, -1)
 	index.countTask(owner, task, 1)
 	if owner.liveTasks == 0 {
-		delete(index.byName, owner.name)
+		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
 	} else if owner.power < power || owner.reservedWork < work {
 		index.markUnderShare(owner)
@@ -148,13 +145,13 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 		names = append(names, cmp.Or(replacement.New, replacement.Old).Tenant)
 	}
 	if change.Policy.New != nil {
-		names = slices.Sorted(maps.Keys(p.tenants.byName))
+		names = p.tenants.byName.List()
 		for _, cell := range p.fleet.all.members {
 			p.fleet.markChanged(cell)
 		}
 	}
 	for _, name := range names {
-		if owner := p.tenants.byName[name]; owner != nil {
+		if owner := p.tenants.byName.Get(name); owner != nil {
 			weight := p.getQuota(name).weight
 			p.tenants.totalWeight += weight - owner.weight
 			owner.weight = weight

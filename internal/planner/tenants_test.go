@@ -33,7 +33,8 @@ func TestCriticalWorkIsSpreadBelowWhatCutLeaves(t *testing.T) {
 	s := newTestShard(t, 1, 4)
 	s.submit("large", 1000, minute, hour)
 	s.submitMany("critical", 24, 100, minute, hour, asCritical)
-	for name, cell := range s.planner.fleet.cells {
+	for _, cell := range s.planner.fleet.all.members {
+		name := cell.name
 		if cell.criticalPower > 1100*watt {
 			t.Errorf("critical power on %s = %d, expected at most 1100 W", name, cell.criticalPower)
 		}

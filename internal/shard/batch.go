@@ -52,7 +52,7 @@ func (c *Core) applyEntry(event consensus.Event) (err error) {
 	c.applied = event.Position
 	c.store.Append(store.Commit{Position: c.applied, Data: event.Data, Changes: changes})
 	for index, change := range changes {
-		if index%ledger.PrefetchCount == 0 && len(c.sessions.cells) > 0 {
+		if index%ledger.PrefetchCount == 0 && c.sessions.cells.Count() > 0 {
 			c.prefetchSessions(changes[index:min(index+ledger.PrefetchCount, len(changes))])
 		}
 		c.committedSequence = change.Transaction.Sequence

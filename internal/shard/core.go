@@ -98,6 +98,7 @@ type Core struct {
 	// tickDeadline is maxTickDelay after the planner last had no work due.
 	tickDeadline int64
 	stats        Stats
+	prefetchKeys ledger.PrefetchKeys
 	prefetchSink prefetch.Sink
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
@@ -8,14 +9,12 @@ import (
 
 // prefetchCommands loads what the next commands will read; see package prefetch.
 func (c *Core) prefetchCommands(chunk []queuedCommand) {
-	var sink prefetch.Sink
 	taskIDs := make([]uint64, 0, ledger.PrefetchCount)
 	submits := make([]*ledgerpb.SubmitCommand, 0, ledger.PrefetchCount)
 	for _, queued := range chunk {
 		switch kind := queued.call.commands[queued.index].Kind.(type) {
 		case *ledgerpb.Command_Submit:
 			submits = append(submits, kind.Submit)
-			sink += prefetch.Struct(kind.Submit.Spec) + prefetch.String(kind.Submit.RequestId)
 		case *ledgerpb.Command_Report:
 			if exit := kind.Report.GetExit(); exit != nil {
 				taskIDs = append(taskIDs, exit.Instance.GetTaskId())
@@ -24,46 +23,63 @@ func (c *Core) prefetchCommands(chunk []queuedCommand) {
 			}
 		}
 	}
-	hashes := make([]uint64, 0, ledger.PrefetchCount)
 	for _, submit := range submits {
-		hashes = append(hashes, ledger.HashRequest(submit.Tenant, submit.RequestId))
+		c.prefetchSink += prefetch.Struct(submit.Spec) + prefetch.String(submit.RequestId)
 	}
-	for _, hash := range hashes {
-		sink += c.finished.byRequest.Prefetch(hash)
+	for index, submit := range submits {
+		c.prefetchKeys.AddRequest(c.state.Sequence()+1+uint64(index), submit.Tenant, submit.RequestId)
 	}
-	c.prefetchSink = sink + c.state.PrefetchSubmissions(hashes) + c.state.PrefetchTasks(taskIDs)
+	c.prefetchIndexes(taskIDs)
 }
 
 // prefetchTransactions loads what applying the next transactions will read.
 func (c *Core) prefetchTransactions(chunk []*ledgerpb.Transaction) {
 	replacedIDs := make([]uint64, 0, ledger.PrefetchCount)
-	createdTasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, transaction := range chunk {
 		if len(transaction.Tasks) == 0 {
 			continue
 		}
 		if task := transaction.Tasks[0]; task.Id == transaction.Sequence {
-			createdTasks = append(createdTasks, task)
+			c.prefetchKeys.AddTask(task)
 		} else {
 			replacedIDs = append(replacedIDs, task.Id)
 		}
 	}
-	c.prefetchSink = c.state.PrefetchTasks(replacedIDs) + c.state.PrefetchIndexes(createdTasks)
+	c.prefetchIndexes(replacedIDs)
+}
+
+// prefetchIndexes loads the entries of the live tasks with taskIDs and of prefetchKeys, which it resets.
+func (c *Core) prefetchIndexes(taskIDs []uint64) {
+	keys := &c.prefetchKeys
+	c.prefetchSink += c.state.PrefetchTasks(taskIDs, keys)
+	c.prefetchSink += c.state.PrefetchIndexes(keys) + c.planner.PrefetchIndexes(keys) + c.finished.byRequest.Prefetch(keys.Requests)
+	keys.Reset()
 }
 
 // prefetchSessions loads what passing the next committed changes to their agents will read.
 func (c *Core) prefetchSessions(chunk []*ledger.Change) {
-	var sink prefetch.Sink
-	cellNames := make([]string, 0, ledger.PrefetchCount)
+	tasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, change := range chunk {
 		if len(change.Tasks) > 0 {
-			task := change.Transaction.Tasks[0]
-			cellNames = append(cellNames, task.Cell)
-			sink += prefetch.Struct(change.Tasks[0].Old) + prefetch.Struct(task) + prefetch.String(task.Cell)
+			tasks = append(tasks, change.Transaction.Tasks[0])
+			c.prefetchSink += prefetch.Struct(change.Tasks[0].Old)
 		}
 	}
-	for _, name := range cellNames {
-		sink += prefetch.Struct(c.sessions.cells[name])
+	for _, task := range tasks {
+		c.prefetchSink += prefetch.Struct(task)
 	}
-	c.prefetchSink = sink
+	c.prefetchAttachedCells(len(tasks), func(index int) string { return tasks[index].Cell })
+}
+
+// prefetchAttachedCells loads the sessions' entries for count cells.
+func (c *Core) prefetchAttachedCells(count int, getName func(index int) string) {
+	for index := range count {
+		c.prefetchSink += prefetch.String(getName(index))
+	}
+	hashes := make([]uint64, 0, ledger.PrefetchCount)
+	for index := range count {
+		hashes = append(hashes, hashindex.HashName(getName(index)))
+	}
+	_, sink := c.sessions.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
+	c.prefetchSink += sink
 }

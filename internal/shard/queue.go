@@ -81,7 +81,12 @@ type commandQueue struct {
 	length   int
 	byTenant map[string]*tenantQueue
 	rotation fifo[*tenantQueue]
+	// unused holds empty queues for reuse.
+	unused []*tenantQueue
 }
+
+// maxReusedCapacity bounds the memory that an unused tenantQueue keeps.
+const maxReusedCapacity = 16
 
 type tenantQueue struct {
 	tenant   string
@@ -99,15 +104,24 @@ func (q *commandQueue) push(tenant string, command queuedCommand) bool {
 		if q.length == q.capacity {
 			return false
 		}
-		queue = &tenantQueue{tenant: tenant}
-		q.byTenant[tenant] = queue
-		q.rotation.push(queue)
+		queue = q.addTenant(tenant)
 	} else if queue.commands.count() >= q.capacity-q.length {
 		return false
 	}
 	queue.commands.push(command)
 	q.length++
 	return true
+}
+
+func (q *commandQueue) addTenant(tenant string) (queue *tenantQueue) {
+	if last := len(q.unused) - 1; last >= 0 {
+		queue, q.unused = q.unused[last], q.unused[:last]
+	} else {
+		queue = &tenantQueue{}
+	}
+	queue.tenant, q.byTenant[tenant] = tenant, queue
+	q.rotation.push(queue)
+	return queue
 }
 
 // peek returns the command that pop would.
@@ -121,6 +135,9 @@ func (q *commandQueue) pop() queuedCommand {
 		q.rotation.push(queue)
 	} else {
 		delete(q.byTenant, queue.tenant)
+		if cap(queue.commands.items) <= maxReusedCapacity {
+			q.unused = append(q.unused, queue)
+		}
 	}
 	q.length--
 	return command

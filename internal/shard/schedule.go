@@ -116,9 +116,9 @@ func isBeingRescued(task *ledgerpb.Task) bool {
 // publishChange adds a committed change to the pending responses.
 func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change) {
 	sequence := change.Transaction.Sequence
-	if len(t.cells) > 0 {
+	if t.cells.Count() > 0 {
 		addChangeToSchedules(change, func(cellName string) *agentpb.ScheduleUpdate {
-			return t.getUpdate(t.cells[cellName], sequence)
+			return t.getUpdate(t.cells.Get(cellName), sequence)
 		})
 	}
 	for _, task := range change.Tasks {

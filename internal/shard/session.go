@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -51,7 +52,7 @@ type attachedCell struct {
 type sessionTable struct {
 	sessions   []*Session
 	unsent     []*Session
-	cells      map[string]*attachedCell
+	cells      hashindex.Names[attachedCell]
 	byPlatform map[string][]*attachedCell
 	// registered are the cells that have registered in the open stage.
 	registered []*attachedCell
@@ -63,7 +64,6 @@ type sessionTable struct {
 
 func newSessionTable() sessionTable {
 	return sessionTable{
-		cells:         map[string]*attachedCell{},
 		byPlatform:    map[string][]*attachedCell{},
 		movePlatforms: map[uint64]string{},
 		moveCounts:    map[string]int{},
@@ -126,9 +126,9 @@ func (c *Core) submitRegistrations(session *Session, registrations []*ledgerpb.R
 }
 
 func (c *Core) submitReports(session *Session, reports []*agentpb.NumberedReport) {
-	// The check is a loop of its own, in which its cache misses overlap.
+	c.prefetchAttachedCells(len(reports), func(index int) string { return reports[index].Report.GetCell() })
 	for _, numbered := range reports {
-		if cell := c.sessions.cells[numbered.Report.GetCell()]; cell == nil || cell.session != session {
+		if cell := c.sessions.cells.Get(numbered.Report.GetCell()); cell == nil || cell.session != session {
 			c.logger.Warn("closed a session that reported for a cell that it had not registered", "cell", numbered.Report.GetCell())
 			c.sessions.close(session)
 			return
@@ -168,7 +168,7 @@ func (c *Core) captureSchedules() {
 	for _, cell := range c.sessions.registered {
 		// No command that retires a cell runs between a registration and the end of its Step.
 		ledgerCell := c.state.Cell(cell.name)
-		cell.platform = ledgerCell.Record.Platform
+		cell.name, cell.platform = ledgerCell.Name, ledgerCell.Record.Platform
 		update := makeFullUpdate(ledgerCell, c.state.Sequence())
 		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {
@@ -184,7 +184,7 @@ func (t *sessionTable) attach(cell *attachedCell, fullUpdate *agentpb.ScheduleUp
 	if session.isClosed {
 		return
 	}
-	switch earlier := t.cells[cell.name]; {
+	switch earlier := t.cells.Get(cell.name); {
 	case earlier != nil && earlier.session == session:
 		cell = earlier
 	case earlier != nil:
@@ -192,7 +192,7 @@ func (t *sessionTable) attach(cell *attachedCell, fullUpdate *agentpb.ScheduleUp
 		t.close(earlier.session)
 		fallthrough
 	default:
-		t.cells[cell.name] = cell
+		t.cells.Put(cell.name, cell)
 		t.byPlatform[cell.platform] = append(t.byPlatform[cell.platform], cell)
 		session.cells = append(session.cells, cell)
 	}
@@ -253,7 +253,7 @@ func (t *sessionTable) close(session *Session) {
 	session.isClosed = true
 	session.sink.Close()
 	for _, cell := range session.cells {
-		delete(t.cells, cell.name)
+		t.cells.Delete(cell.name)
 		t.byPlatform[cell.platform] = slices.DeleteFunc(t.byPlatform[cell.platform], func(other *attachedCell) bool { return other == cell })
 	}
 	session.cells = nil

@@ -73,7 +73,15 @@ func (d *Demand) smoothPower(available, previous int64, grantCount int) int64 {
 // Fit returns a profile for demand within the free load, or false. The profile
 // runs as early and as fast as it can. It reuses the storage of profile.
 func (t *Timeline) Fit(demand *Demand, profile []Grant) ([]Grant, bool) {
-	profile = profile[:0]
+	// Most demands fit as they are, which takes no division for each step.
+	grant := Grant{demand.Start, demand.Start + DivideUp(demand.Work, demand.Load.Power), demand.Load}
+	if grant.Start <= demand.LatestStart && grant.End <= demand.End && t.hasRoom(grant.Start, grant.End, grant.Load.Plus(demand.Headroom)) {
+		return append(profile[:0], grant), true
+	}
+	return t.fitStepByStep(demand, profile[:0])
+}
+
+func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool) {
 	remaining := demand.Work
 	// A run is a sequence of grants without a gap; run indexes the current one.
 	run, remainingBeforeRun := 0, remaining

@@ -7,6 +7,8 @@ package timeline
 import (
 	"math"
 	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // Forever is the end of the last step.
@@ -90,6 +92,11 @@ func (t *Timeline) Clone() Timeline {
 // Steps returns the steps from the one that contains the time from. The slice
 // is read-only, and valid until the timeline changes.
 func (t *Timeline) Steps(from int64) []Step { return t.steps[t.findStep(from):] }
+
+// Prefetch loads the first stepCount steps into the processor's caches.
+func (t *Timeline) Prefetch(stepCount int) prefetch.Sink {
+	return prefetch.Slice(t.steps[:min(stepCount, len(t.steps))])
+}
 
 // At returns the step that contains time.
 func (t *Timeline) At(time int64) Step { return t.steps[t.findStep(time)] }
@@ -178,6 +185,19 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 		free = Load{min(free.Power, step.Free().Power), min(free.Heat, step.Free().Heat)}
 	}
 	return free
+}
+
+// hasRoom reports whether load is free throughout [start, end).
+func (t *Timeline) hasRoom(start, end int64, load Load) bool {
+	steps := t.Steps(start)
+	for index := range steps {
+		if step := &steps[index]; index > 0 && step.Start >= end {
+			break
+		} else if !step.Reserved.Plus(load).FitsIn(step.Limit) {
+			return false
+		}
+	}
+	return true
 }
 
 // findStep returns the index of the step that contains time, or 0 for an earlier time.

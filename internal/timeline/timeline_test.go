@@ -3,6 +3,7 @@ package timeline
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -111,6 +112,9 @@ func TestFitIsValidAndForRigidJobsEarliest(t *testing.T) {
 			demand.Headroom = drawLoad(random, 5)
 		}
 		profile, found := timeline.Fit(demand, nil)
+		if expected, _ := timeline.fitStepByStep(demand, nil); found && !slices.Equal(profile, expected) {
+			t.Fatalf("seed %d: Fit(%+v) = %+v, expected %+v as without its fast path", seed, demand, profile, expected)
+		}
 		if expected := findNaiveEnd(naive, demand); isRigid && (found != (expected != Forever) || found && profile[len(profile)-1].End != expected) {
 			t.Fatalf("seed %d: Fit(%+v) = %+v, expected the end %d", seed, demand, profile, expected)
 		}
