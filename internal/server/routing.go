@@ -183,7 +183,7 @@ func (s *Server) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 	}
 	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}}
 	atHome, err := s.query(ctx, shard, query)
-	if err != nil || len(atHome.Tasks) == 0 || !isPointer(atHome.Tasks[0]) {
+	if err != nil || !hasPointer(atHome) {
 		return nil, cmp.Or(err, conflict)
 	}
 	pointer := atHome.Tasks[0]
@@ -191,15 +191,12 @@ func (s *Server) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 		return pointer, nil
 	}
 	atOwner, err := s.query(ctx, pointer.OwnerShard, query)
-	if err == nil && len(atOwner.Tasks) == 0 {
+	if err == nil && (len(atOwner.Tasks) == 0 || hasPointer(atOwner)) {
 		err = status.Errorf(codes.FailedPrecondition, "an interrupted or expired submission tied request_id=%q to shard %d, which cannot take this spec; use another request_id",
 			submit.RequestId, pointer.OwnerShard)
 	}
 	return pointer, err
 }
-
-// errPointerAtOwner follows a pointer that a move of its slot has superseded. A retry starts at the new home.
-var errPointerAtOwner = status.Error(codes.Unavailable, "the request ID has moved to another shard; the call is safe to retry")
 
 // executeOnTask runs command on the shard that owns the task.
 func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, command *ledgerpb.Command) (*ledgerpb.Result, error) {
@@ -216,7 +213,8 @@ func (s *Server) queryTask(ctx context.Context, key *ledgerpb.TaskKey, query *sh
 	if hasPointer(result) {
 		shard = result.Tasks[0].OwnerShard
 		if result, err = s.query(ctx, shard, query); hasPointer(result) {
-			err = errPointerAtOwner
+			// The owner has not got the task.
+			result.Tasks = nil
 		}
 	}
 	if err == nil && len(result.Tasks) == 0 {

@@ -27,7 +27,8 @@ import (
 //  4. The directory drops the previous table, and the old home is no longer asked.
 //
 // An import is a submission that must be forwarded, so it is idempotent, and any
-// server may repeat it at any time.
+// server may repeat it at any time. The owner of a request ID never changes: a new
+// home that is the owner, but has no task yet, gets a pointer to itself.
 
 // importPageSize bounds how long an import holds up the tenant whose queue it shares.
 const importPageSize = 250
@@ -71,11 +72,10 @@ func (s *Server) importPage(ctx context.Context, current *view, previousHome uin
 		if isPointer(task) {
 			owner = task.OwnerShard
 		}
-		if home := current.FindHomes(task.Tenant, task.RequestId).Current; home != owner {
-			commands[home] = append(commands[home], &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
-				Tenant: task.Tenant, RequestId: task.RequestId, Spec: task.Spec, ForwardTo: &owner, SlotTableVersion: current.SlotTableVersion,
-			}}})
-		}
+		home := current.FindHomes(task.Tenant, task.RequestId).Current
+		commands[home] = append(commands[home], &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+			Tenant: task.Tenant, RequestId: task.RequestId, Spec: task.Spec, HasOwner: true, ForwardTo: &owner, SlotTableVersion: current.SlotTableVersion,
+		}}})
 	}
 	for home, batch := range commands {
 		results, err := s.executeBatch(ctx, home, batch)

@@ -13,8 +13,10 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/convert"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
@@ -179,4 +181,42 @@ func TestNewHomeServesWithoutTheOldOne(t *testing.T) {
 	})
 	c.killServer("s0")
 	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10, "p2")))
+}
+
+// Each round interrupts submissions between the pointer and the task, and then moves slots to a shard, or back from it.
+func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	c.publishCells("p0", "p1")
+	c.addShard(1, nil, "p2", "p3")
+	server := c.nodes["s0"].server
+	var requests []*umbrav1.SubmitTaskRequest
+	for round, platforms := range [][]string{nil, {"p4", "p5", "p6", "p7", "p8", "p9"}} {
+		for index := range 60 {
+			request := &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprintf("round-%d-%d", round, index), Spec: newTestSpec(10)}
+			current := server.loadView()
+			home := current.FindHomes(testTenant, request.RequestId).Current
+			requireValue(server.execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+				Tenant: testTenant, RequestId: request.RequestId, Spec: requireValue(convert.ToLedgerSpec(request.Spec)),
+				ForwardTo: new(1 - home), SlotTableVersion: current.SlotTableVersion,
+			}}}))
+			requests = append(requests, request)
+		}
+		for _, platform := range platforms {
+			requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform, Shard: new(uint32(0))}))
+		}
+		if moved := requireValue(c.operator.RebalanceSlots(ctx)); moved.MovingSlotCount == 0 {
+			t.Fatalf("round %d moved no slot", round)
+		}
+		for _, request := range requests[60*round:] {
+			requireCode(t, codes.NotFound, getError(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId})))
+		}
+		// Without agents no task starts, so a home that was free to would overflow each one.
+		c.submitAll(requests)
+	}
+	for _, request := range requests {
+		requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: request.RequestId}))
+	}
+	c.submitAll(requests)
+	c.requireEachTaskOnce(len(requests))
 }

@@ -32,7 +32,6 @@ type submission struct {
 	// destination holds the homes at first, and the owner after a pointer.
 	destination directory.Homes
 	home        uint32
-	isForwarded bool
 	task        *ledgerpb.Task
 	err         error
 }
@@ -234,7 +233,7 @@ func newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledg
 func (s *Server) submitToHomes(ctx context.Context, submissions []*submission, finish finishFunc) {
 	current := s.loadView()
 	for _, entry := range submissions {
-		entry.destination, entry.isForwarded = current.FindHomes(entry.submit.Tenant, entry.submit.RequestId), false
+		entry.destination = current.FindHomes(entry.submit.Tenant, entry.submit.RequestId)
 		entry.home = entry.destination.Current
 		s.routeSubmission(current, entry.submit, entry.home)
 	}
@@ -278,7 +277,7 @@ func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submis
 		switch {
 		case entry.err == nil && isPointer(entry.task):
 			entry.submit = copyWithoutRoute(entry.submit)
-			entry.destination, entry.isForwarded = directory.Homes{Current: entry.task.OwnerShard, Previous: entry.task.OwnerShard}, true
+			entry.destination, entry.submit.HasOwner = directory.Homes{Current: entry.task.OwnerShard, Previous: entry.task.OwnerShard}, true
 			forwarded = append(forwarded, entry)
 		case err == nil && results[index].Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
 			entry.submit = copyWithoutRoute(entry.submit)
@@ -333,8 +332,6 @@ func (s *Server) recordResult(ctx context.Context, shard uint32, entry *submissi
 	case !isPointer(entry.task):
 		s.shardHealth[shard].recordDecision(entry.task.Decision)
 		s.metrics.recordDecision(entry.task.Decision)
-	case entry.isForwarded:
-		entry.err = errPointerAtOwner
 	case entry.submit.OverflowTo != nil:
 		s.shardHealth[shard].recordSample(maxPressure)
 	}

@@ -124,9 +124,18 @@ func (c *Core) findFinishedTask(queued queuedCommand) (*ledgerpb.Task, error) {
 		}
 		task = lookup.Tasks[0]
 	}
+	if isPointerOverruled(task, queued.call.commands[queued.index].GetSubmit()) {
+		return nil, nil
+	}
 	// An earlier leader may have expired the request ID, and accepted it again.
 	if task != nil && c.state.FindTask(key.Tenant, key.RequestID) != nil {
 		return nil, nil
 	}
 	return task, nil
+}
+
+// isPointerOverruled reports whether task, which may be nil, is a pointer that
+// must not answer submit: this shard is the owner, or a slot brings another owner with it.
+func isPointerOverruled(task *ledgerpb.Task, submit *ledgerpb.SubmitCommand) bool {
+	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED && submit.GetHasOwner() && (submit.ForwardTo == nil || *submit.ForwardTo != task.OwnerShard)
 }

@@ -31,7 +31,12 @@ func (s *Store) ListSlotRequests(isSelected []bool, page Page) ([]*ledgerpb.Task
 		if index := slot.Compute(tenant, requestID); index >= len(isSelected) || !isSelected[index] {
 			return nil, nil
 		}
-		return s.readAnyTask(parseLastNumber(key))
+		// A later record supersedes an earlier one with the same request ID.
+		task, err := s.FindTask(RequestKey{tenant, requestID})
+		if task.GetId() != parseLastNumber(key) {
+			return nil, err
+		}
+		return task, err
 	})
 }
 

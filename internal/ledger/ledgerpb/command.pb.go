@@ -468,8 +468,10 @@ type SubmitCommand struct {
 	OverflowTo *uint32 `protobuf:"varint,5,opt,name=overflow_to,json=overflowTo,proto3,oneof" json:"overflow_to,omitempty"`
 	// The version of the slot table by which the command was routed.
 	SlotTableVersion uint64 `protobuf:"varint,6,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The request's owner is settled: forward_to, or else this shard. A pointer here that names another is obsolete.
+	HasOwner      bool `protobuf:"varint,7,opt,name=has_owner,json=hasOwner,proto3" json:"has_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitCommand) Reset() {
@@ -542,6 +544,13 @@ func (x *SubmitCommand) GetSlotTableVersion() uint64 {
 		return x.SlotTableVersion
 	}
 	return 0
+}
+
+func (x *SubmitCommand) GetHasOwner() bool {
+	if x != nil {
+		return x.HasOwner
+	}
+	return false
 }
 
 type ApproveCommand struct {
@@ -1191,7 +1200,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x85\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xa2\x02\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1201,7 +1210,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"forward_to\x18\x04 \x01(\rH\x00R\tforwardTo\x88\x01\x01\x12$\n" +
 	"\voverflow_to\x18\x05 \x01(\rH\x01R\n" +
 	"overflowTo\x88\x01\x01\x12,\n" +
-	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersionB\r\n" +
+	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersion\x12\x1b\n" +
+	"\thas_owner\x18\a \x01(\bR\bhasOwnerB\r\n" +
 	"\v_forward_toB\x0e\n" +
 	"\f_overflow_to\"U\n" +
 	"\x0eApproveCommand\x12'\n" +

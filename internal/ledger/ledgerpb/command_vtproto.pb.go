@@ -487,6 +487,16 @@ func (m *SubmitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOwner {
+		i--
+		if m.HasOwner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.SlotTableVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlotTableVersion))
 		i--
@@ -1397,6 +1407,9 @@ func (m *SubmitCommand) SizeVT() (n int) {
 	}
 	if m.SlotTableVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotTableVersion))
+	}
+	if m.HasOwner {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2634,6 +2647,26 @@ func (m *SubmitCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOwner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOwner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
