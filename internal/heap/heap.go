@@ -9,9 +9,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,8 +25,9 @@ const (
 	backstopFactor = 4
 	// minLiveBytes is the runtime's smallest heap, which also scales with the growth percent.
 	minLiveBytes = 4 << 20
-	// hugePageThreshold is the heap size from which fewer TLB misses are worth rounding up to huge pages.
-	hugePageThreshold = 64 << 20
+	// A heap beyond a quarter of the machine's memory, or maxReservedBytes, has small pages.
+	maxReservedBytes   = 4 << 30
+	reservedBlockBytes = 16 << 20
 )
 
 // Tune adjusts the heap until ctx ends.
@@ -42,14 +41,9 @@ const (
 // It also asks for transparent huge pages, which many distributions grant only
 // on request. Most of a decision's time is cache and TLB misses.
 func Tune(ctx context.Context) {
+	reserveHugePages()
 	if os.Getenv("GOGC") == "" {
-		go paceCollections(ctx)
-	}
-	var advisedEnd uintptr
-	for advisedBytes := uint64(0); sleep(ctx); {
-		if mappedBytes := readMetric("/memory/classes/total:bytes"); mappedBytes >= hugePageThreshold && mappedBytes != advisedBytes {
-			advisedBytes, advisedEnd = mappedBytes, requestHugePages(advisedEnd)
-		}
+		paceCollections(ctx)
 	}
 }
 
@@ -101,39 +95,27 @@ func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration) bo
 	return allocatedBytes >= computeHeadroom(liveBytes, minHeadroomBytes)
 }
 
-// requestHugePages covers the heap from advisedEnd on, and returns its end. The
-// runtime maps each new part of the heap without the advice and touches it at
-// once, so its small pages must also be collapsed. A refusal costs only speed.
-func requestHugePages(advisedEnd uintptr) uintptr {
-	start, end := findHeap()
-	if start = max(start, advisedEnd); start < end {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_HUGEPAGE)
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, unix.MADV_COLLAPSE)
+// reserveHugePages grows the heap without touching it, asks for huge pages there,
+// and frees it again. The runtime maps each new part of the heap without the
+// advice and touches it at once, but it never unmaps one, so the advice lasts.
+// A refusal costs only speed.
+func reserveHugePages() {
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil {
+		return
 	}
-	return end
-}
-
-// findHeap returns the contiguous writable mappings around a heap object, or an empty range.
-func findHeap() (start, end uintptr) {
-	self, err := procfs.Self()
-	if err != nil {
-		return 0, 0
+	byteCount := int(min(uint64(system.Totalram)*uint64(system.Unit)/4, maxReservedBytes))
+	// The runtime would crash where a limit on the address space or on overcommit refuses the mapping.
+	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil || unix.Munmap(probe) != nil {
+		return
 	}
-	mappings, err := self.ProcMaps()
-	if err != nil || len(mappings) == 0 {
-		return 0, 0
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	// The runtime clears a whole allocation if any of it was used before, so they are small.
+	blocks := make([][]byte, byteCount/reservedBlockBytes)
+	for index := range blocks {
+		blocks[index] = make([]byte, reservedBlockBytes)
+		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
 	}
-	heapAddress := uintptr(unsafe.Pointer(mappings[0]))
-	for _, mapping := range mappings {
-		isContiguous := mapping.StartAddr == end && mapping.Perms.Write
-		if !isContiguous && end > heapAddress {
-			break
-		} else if !isContiguous {
-			start = mapping.StartAddr
-		}
-		if mapping.Perms.Write {
-			end = mapping.EndAddr
-		}
-	}
-	return start, end
 }

@@ -1,10 +1,10 @@
 package heap
 
 import (
-	"runtime"
 	"testing"
 	"time"
-	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
@@ -26,11 +26,14 @@ func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
 	}
 }
 
-func TestFindHeapCoversALargeObject(t *testing.T) {
-	object := make([]byte, 8<<20)
-	start, end := findHeap()
-	if address := uintptr(unsafe.Pointer(&object[0])); address < start || address+uintptr(len(object)) > end {
-		t.Errorf("heap is [%#x, %#x), expected it to cover the object at %#x", start, end, address)
+func TestReservedHeapIsNotResident(t *testing.T) {
+	reserveHugePages()
+	var usage unix.Rusage
+	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+		t.Fatal(err)
 	}
-	runtime.KeepAlive(object)
+	const limitKiB = 256 << 10
+	if mappedBytes := readMetric("/memory/classes/total:bytes"); mappedBytes < reservedBlockBytes*8 || usage.Maxrss > limitKiB {
+		t.Errorf("%d bytes are mapped and up to %d KiB were resident, expected a reservation and at most %d KiB", mappedBytes, usage.Maxrss, limitKiB)
+	}
 }

@@ -24,6 +24,8 @@ type taskTable struct {
 	// decodedCount counts the entries with a decoded record, and evictedPartition is where they were last dropped.
 	decodedCount     int
 	evictedPartition int
+	// pendingEvictions counts the partitions that may have records from cacheNewTask.
+	pendingEvictions int
 }
 
 type taskEntry struct {
@@ -98,13 +100,28 @@ func (t *taskTable) find(tenant, requestID string) *ledgerpb.Task {
 func (t *taskTable) put(task *ledgerpb.Task, encoded []byte) {
 	entry := t.findEntry(task.Id)
 	if entry == nil {
-		t.byID.Insert(hashindex.HashNumber(task.Id), taskEntry{encoded: slices.Clone(encoded)})
+		t.byID.Insert(hashindex.HashNumber(task.Id), taskEntry{slices.Clone(encoded), t.cacheNewTask(task)})
 		t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
 		return
 	}
 	if entry.encoded = slices.Clone(encoded); entry.decoded != nil {
 		entry.decoded = task
 	}
+}
+
+// cacheNewTask returns task if the cache can hold every task, which spares a limit cut
+// from decoding them, and nil otherwise. A table that outgrows the cache empties it once.
+func (t *taskTable) cacheNewTask(task *ledgerpb.Task) *ledgerpb.Task {
+	if t.byID.Count() < maxDecodedTasks {
+		t.decodedCount++
+		t.pendingEvictions = hashindex.PartitionCount
+		return task
+	}
+	if t.pendingEvictions > 0 {
+		t.pendingEvictions--
+		t.evictPartition()
+	}
+	return nil
 }
 
 func (t *taskTable) remove(task *ledgerpb.Task) {

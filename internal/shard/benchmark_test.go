@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/heap"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -48,10 +49,16 @@ func measureThreadTime(run func()) time.Duration {
 
 // BenchmarkCore measures the serial part of a shard, which bounds its rate. In
 // virtual time, 4,000 cells get 100 tasks a millisecond, each of which runs for
-// about 2 s and reports its exit.
+// about 2 s and reports its exit. Pinned tasks overload the hottest platforms.
 func BenchmarkCore(b *testing.B) {
-	const cellCount, tasksPerStep, warmupSteps = 4000, 100, 4000
 	go heap.Tune(b.Context())
+	for _, pinnedPercent := range []int{0, 10} {
+		b.Run(fmt.Sprintf("pinned=%d%%", pinnedPercent), func(b *testing.B) { benchmarkCore(b, pinnedPercent) })
+	}
+}
+
+func benchmarkCore(b *testing.B, pinnedPercent int) {
+	const cellCount, tasksPerStep, warmupSteps = 4000, 100, 4000
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	leader, follower := newBenchmarkCore(b), newBenchmarkCore(b)
@@ -63,7 +70,7 @@ func BenchmarkCore(b *testing.B) {
 	}
 	agent := leader.leadCells(cellCount)
 	random := rand.New(rand.NewPCG(1, 1))
-	tenants := rand.NewZipf(random, 1.01, 1, 2999)
+	tenants, platforms := rand.NewZipf(random, 1.01, 1, 2999), rand.NewZipf(random, 1.01, 1, cellCount/16-1)
 	exits := map[int64][]*agentpb.NumberedReport{}
 	runStep := func() {
 		leader.log.now++
@@ -74,6 +81,9 @@ func BenchmarkCore(b *testing.B) {
 			commands[index] = makeSubmit(fmt.Sprint("tenant-", tenants.Uint64()), strconv.FormatUint(random.Uint64(), 36))
 			spec, power, duration := commands[index].GetSubmit().Spec, 1000+random.Int64N(38_000), 1000+random.Int64N(2000)
 			spec.Power, spec.MinPower, spec.Heat, spec.Duration, spec.MaxDuration, spec.Deadline = power, power, power, duration, duration, now+20_000
+			if pinnedPercent > 0 && random.IntN(100) < pinnedPercent {
+				spec.Platforms = []string{fmt.Sprint("p", platforms.Uint64())}
+			}
 		}
 		lookup := &store.Lookup{Sequence: leader.committedSequence, Tasks: make([]*ledgerpb.Task, tasksPerStep)}
 		leaderTime += measureThreadTime(func() {
@@ -85,10 +95,9 @@ func BenchmarkCore(b *testing.B) {
 		delete(exits, now)
 		for _, update := range agent.takeUpdates() {
 			for _, task := range update.Tasks {
-				end := now + task.Spec.Duration
-				exits[end] = append(exits[end], &agentpb.NumberedReport{Report: &ledgerpb.Report{Cell: update.Cell, Kind: &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
-					Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}, WorkDone: task.Spec.Power * task.Spec.Duration, ExitedAt: end,
-				}}}})
+				if end := max(now+1, task.StartedAt+task.Spec.Duration); task.WorkDone == 0 {
+					exits[end] = append(exits[end], makeExit(task, end))
+				}
 			}
 		}
 	}
@@ -106,7 +115,13 @@ func BenchmarkCore(b *testing.B) {
 	b.ReportMetric(float64(leader.state.TaskCount()), "live-tasks")
 }
 
-// BenchmarkRestart measures the loading of a million live tasks on 4,000 cells, and the memory that they take.
+func makeExit(task *ledgerpb.Task, now int64) *agentpb.NumberedReport {
+	exit := &ledgerpb.ExitReport{Instance: &ledgerpb.Instance{TaskId: task.Id, Epoch: task.Epoch}, WorkDone: ledger.ComputeTotalWork(task), ExitedAt: now}
+	return &agentpb.NumberedReport{Report: &ledgerpb.Report{Cell: task.Cell, Kind: &ledgerpb.Report_Exit{Exit: exit}}}
+}
+
+// BenchmarkRestart measures the loading of a million live tasks on 4,000 cells, half of which
+// wait, and the memory that they take.
 func BenchmarkRestart(b *testing.B) {
 	const taskCount, tasksPerCall = 1_000_000, 1000
 	go heap.Tune(b.Context())
@@ -118,7 +133,9 @@ func BenchmarkRestart(b *testing.B) {
 			commands[index] = makeSubmit(fmt.Sprint("tenant-", index), strconv.FormatUint(rand.Uint64(), 36))
 			spec := commands[index].GetSubmit().Spec
 			spec.Duration += int64(callIndex)
-			spec.MaxDuration = spec.Duration
+			if spec.MaxDuration = spec.Duration; index%2 == 0 {
+				spec.EarliestStart = startTime + 5e6 + int64(callIndex)
+			}
 		}
 		f.enqueue(nil, commands...)
 		f.settle()
@@ -139,4 +156,8 @@ func BenchmarkRestart(b *testing.B) {
 	}
 	b.ReportMetric((readLiveBytes()-emptyBytes)/float64(f.state.TaskCount()), "heap-B/task")
 	b.ReportMetric(float64(f.state.TaskCount()), "live-tasks")
+	collectionStart := time.Now()
+	runtime.GC()
+	b.ReportMetric(float64(time.Since(collectionStart).Milliseconds()), "collection-ms")
+	runtime.KeepAlive(f)
 }

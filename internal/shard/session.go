@@ -13,7 +13,7 @@ const (
 	// heartbeatInterval spaces the heartbeats that a busy session passes to the planner.
 	heartbeatInterval = 250
 	// keepaliveInterval leaves a maintenanceInterval of margin below agentpb.HeartbeatInterval.
-	keepaliveInterval = 300
+	keepaliveInterval = 400
 	// sendTimeout ends a session whose agent accepts nothing, which bounds its pending updates.
 	sendTimeout = 10_000
 )
