@@ -122,7 +122,7 @@ func formatPartialName(identity ...any) string {
 
 // ListArtifacts yields a tenant's artifacts in order of name.
 func (c *Client) ListArtifacts(ctx context.Context, tenant string) iter.Seq2[*umbrav1.Artifact, error] {
-	return iteratePages(func(pageToken string) ([]*umbrav1.Artifact, string, error) {
+	return iteratePages(ctx, func(ctx context.Context, pageToken string) ([]*umbrav1.Artifact, string, error) {
 		page, err := umbrav1.NewArtifactServiceClient(c).ListArtifacts(ctx,
 			&umbrav1.ListArtifactsRequest{Tenant: tenant, PageSize: maxPageSize, PageToken: pageToken})
 		return page.GetArtifacts(), page.GetNextPageToken(), err

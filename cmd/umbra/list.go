@@ -8,6 +8,8 @@ import (
 	"iter"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -70,8 +72,7 @@ func formatCSVRecord(values []any) string {
 	for i, value := range values {
 		switch value := value.(type) {
 		case string:
-			text := formulaStartPattern.ReplaceAllString(escapeText(value), "$1'$2")
-			fields[i] = `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
+			fields[i] = `"` + strings.ReplaceAll(escapeFormulas(escapeText(value)), `"`, `""`) + `"`
 		case float64:
 			fields[i] = units.FormatNumber(value, 6)
 		default:
@@ -91,4 +92,12 @@ func iterateSlice[Item any](items []Item) iter.Seq2[Item, error] {
 			}
 		}
 	}
+}
+
+// escapeFormulas spares most text the pattern, which would take a third of an export's time.
+func escapeFormulas(text string) string {
+	if first, _ := utf8.DecodeRuneInString(text); (unicode.IsLetter(first) || unicode.IsDigit(first)) && !strings.Contains(text, ";") {
+		return text
+	}
+	return formulaStartPattern.ReplaceAllString(text, "$1'$2")
 }

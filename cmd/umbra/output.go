@@ -83,6 +83,9 @@ func (t *table) flush() error { return t.writer.Flush() }
 // escapeText spells out control characters, so that a user's text cannot move
 // the cursor, recolor the terminal or forge a row.
 func escapeText(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
 	var escaped strings.Builder
 	for _, character := range text {
 		if unicode.IsGraphic(character) {

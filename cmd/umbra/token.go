@@ -93,15 +93,15 @@ func newTokenShowCommand() *cobra.Command {
 
 func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "revoke ID", Short: "Revoke an API token or a join token", Args: cobra.ExactArgs(1),
+		Use: "revoke ID...", Short: "Revoke API tokens or join tokens", Args: cobra.MinimumNArgs(1),
 		Example: "  umbra token revoke 3kxq7m2hzb5wcd4t",
 	}
 	request := &umbrav1.RevokeTokenRequest{}
 	command.Flags().BoolVar(&request.Force, "force", false, "accept an ID that is not in the list, such as that of the first operator token")
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-		request.Id = arguments[0]
+		request.Ids = arguments
 		response, err := cluster.Tokens.RevokeToken(command.Context(), request)
-		return printOutcome(command, response, err, "Revoked token %s.", request.Id)
+		return printOutcome(command, response, err, "Revoked %s.", formatCount(len(arguments), "token"))
 	})
 	return command
 }

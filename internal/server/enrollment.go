@@ -142,16 +142,18 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if err != nil {
 		return nil, err
 	}
-	// For an agent this only reads the directory, whose revision must follow any earlier revocation.
-	err = s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
-		if join.Identity.Role != pki.RoleServer {
+	if join.Identity.Role == pki.RoleServer {
+		_, err = s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
+			if err := admitServer(edited, join.Identity.Name, join.Address); err != nil {
+				return status.Error(codes.FailedPrecondition, err.Error())
+			}
 			return nil
-		}
-		if err := admitServer(edited, join.Identity.Name, join.Address); err != nil {
-			return status.Error(codes.FailedPrecondition, err.Error())
-		}
-		return nil
-	})
+		})
+	} else {
+		// The certificate's revision must follow any earlier revocation.
+		_, err = s.readDirectory(ctx)
+		s.renewals.recordContact(join.Identity)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -159,9 +161,6 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	grant := newGrant(current)
 	if join.Identity.Role == pki.RoleServer {
 		grant.Directory = current.Directory.Directory
-		s.pushDirectory(ctx)
-	} else {
-		s.renewals.recordContact(join.Identity)
 	}
 	grant.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
 	return grant, err

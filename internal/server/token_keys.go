@@ -22,21 +22,21 @@ func (s *tokenService) RotateTokenKey(ctx context.Context, request *umbrav1.Rota
 		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && !isRotating:
 			edited.ReplaceTokenKey()
 		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH && isRotating:
-			edited.RetiringTokenKey = nil
-			return s.checkTokensAreReplaced(ctx, edited.TokenKeyGeneration, request.Force)
+			return s.retireTokenKey(ctx, edited, request.Force)
 		}
 		return nil
 	})
 	return &umbrav1.RotateTokenKeyResponse{}, err
 }
 
-// checkTokensAreReplaced fails if the caller's token is of a key before generation or, unless isForced, if any valid, listed token is.
-func (s *tokenService) checkTokensAreReplaced(ctx context.Context, generation uint32, isForced bool) error {
-	if getCaller(ctx).claims.KeyGeneration < generation {
+// retireTokenKey removes the retiring key from edited, and the revocations that it makes redundant.
+// It fails if the caller's token is of that key or, unless isForced, if any valid, listed token is.
+func (s *tokenService) retireTokenKey(ctx context.Context, edited directory.Directory, isForced bool) error {
+	if getCaller(ctx).claims.KeyGeneration < edited.TokenKeyGeneration {
 		return status.Error(codes.FailedPrecondition, "the token of this call is signed with the retiring key; create an operator token, and finish with that")
 	}
 	var retiringIDs []string
-	for request := (&umbrav1.ListTokensRequest{}); !isForced; {
+	for request := (&umbrav1.ListTokensRequest{}); ; {
 		page, err := s.ListTokens(ctx, request)
 		if err != nil {
 			return err
@@ -45,14 +45,18 @@ func (s *tokenService) checkTokensAreReplaced(ctx context.Context, generation ui
 			if info.Retiring {
 				retiringIDs = append(retiringIDs, info.Id)
 			}
+			if info.KeyGeneration < edited.TokenKeyGeneration {
+				delete(edited.RevokedTokens, info.Id)
+			}
 		}
 		if request.PageToken = page.NextPageToken; request.PageToken == "" {
 			break
 		}
 	}
-	if len(retiringIDs) > 0 {
+	if len(retiringIDs) > 0 && !isForced {
 		return status.Errorf(codes.FailedPrecondition, "%d valid tokens are signed with the retiring key, among them %s; replace and revoke them, or force the step",
 			len(retiringIDs), strings.Join(retiringIDs[:min(len(retiringIDs), 5)], ", "))
 	}
+	edited.RetiringTokenKey = nil
 	return nil
 }

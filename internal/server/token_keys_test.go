@@ -14,6 +14,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
+func getTokenID(t *testing.T, holder *client.Client) string {
+	return requireValue(holder.Tokens.GetIdentity(t.Context(), &umbrav1.GetIdentityRequest{})).Info.Id
+}
+
 func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
@@ -25,6 +29,7 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	}
 	const begin, finish = umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN, umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH
 	oldTenant := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: testTenant})
+	revokedBefore := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR})
 	watch := requireValue(oldTenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
 	requireValue(watch.Recv())
 	leakedSeed := c.nodes["s0"].server.loadView().TokenKeySeed
@@ -36,7 +41,16 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	}
 	requireCode(t, codes.FailedPrecondition, rotate(c.operator, finish, true))
 	requireCode(t, codes.FailedPrecondition, rotate(newOperator, finish, false))
+	revokedAfter := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR})
+	revokedIDs := []string{getTokenID(t, revokedBefore), getTokenID(t, revokedAfter)}
+	requireValue(newOperator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Ids: revokedIDs}))
 	requireCode(t, codes.OK, rotate(newOperator, finish, true))
+	for _, revoked := range []*client.Client{revokedBefore, revokedAfter} {
+		requireCode(t, codes.Unauthenticated, getError(revoked.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
+	}
+	if listed := c.nodes["s0"].server.loadView().RevokedTokens; len(listed) != 1 {
+		t.Errorf("revoked tokens = %v, expected only %s, of the present key", listed, revokedIDs[1])
+	}
 
 	var err error
 	for err == nil {
@@ -64,7 +78,7 @@ func TestRevocationOfAnUnknownNameFails(t *testing.T) {
 	requireCode(t, codes.NotFound, revokeAgent("p0-c0", false))
 	requireCode(t, codes.OK, errors.Join(revokeAgent("p0", false), revokeAgent("p1", true)))
 
-	offlineID := requireValue(c.tenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info.Id
+	offlineID := getTokenID(t, c.tenant)
 	requireCode(t, codes.NotFound, getError(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID})))
 	requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID, Force: true}))
 	requireCode(t, codes.Unauthenticated, getError(c.tenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -23,9 +24,12 @@ const (
 	// tokenKeyPrefix precedes a token's ID. The value is its TokenInfo.
 	tokenKeyPrefix = "token/"
 	// tokenIDAlphabet lists the first characters of an ID, each of which is one page of ListTokens.
-	tokenIDAlphabet  = "234567abcdefghijklmnopqrstuvwxyz"
-	maxTokenLifetime = 10 * convert.MaxDuration
-	maxRevokedTokens = 100_000
+	tokenIDAlphabet     = "234567abcdefghijklmnopqrstuvwxyz"
+	maxTokenLifetime    = 10 * convert.MaxDuration
+	maxRevokedTokens    = 100_000
+	maxIDsPerRevocation = 10_000
+	// maxConcurrentTokenReads lets the reads of one revocation share their round trips.
+	maxConcurrentTokenReads = 64
 )
 
 var (
@@ -127,29 +131,57 @@ func (s *tokenService) ListTokens(ctx context.Context, request *umbrav1.ListToke
 	return response, nil
 }
 
-// RevokeToken refuses an ID that it does not know, because a mistyped one would leave the token valid.
 func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeTokenRequest) (*umbrav1.RevokeTokenResponse, error) {
-	if !tokenIDPattern.MatchString(request.Id) {
-		return nil, status.Error(codes.InvalidArgument, "id must be the 16 characters of a token's ID")
+	ids := request.Ids
+	if request.Id != "" || len(ids) == 0 {
+		ids = append(ids, request.Id)
 	}
-	setting, err := s.readSetting(ctx, tokenKeyPrefix+request.Id)
-	info := &umbrav1.TokenInfo{}
-	if err := cmp.Or(err, proto.Unmarshal(setting.Value, info)); err != nil {
+	var checker convert.Checker
+	if checker.CheckCount("ids", len(ids), maxIDsPerRevocation); checker.Err() != nil {
+		return nil, checker.Err()
+	}
+	expiries := make([]int64, len(ids))
+	reads, readCtx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentTokenReads)
+	for index, id := range ids {
+		reads.Go(func() (err error) {
+			expiries[index], err = s.readTokenExpiry(readCtx, id, request.Force)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	if setting.Revision == 0 && !request.Force && request.Id != getCaller(ctx).claims.ID {
-		if join, err := s.readSetting(ctx, joinKeyPrefix+request.Id); join.Revision == 0 {
-			return nil, cmp.Or(err, status.Errorf(codes.NotFound, "the cluster has not recorded a token %s; force the revocation if it was issued offline", request.Id))
-		}
-	}
-	_, err = s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Id), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(strings.Join(ids, ",")), func(edited directory.Directory) error {
 		// A revocation outlasts its token's expiry by a day, for a server whose clock is behind.
 		forgetBefore := s.readLedgerTime().Add(-24 * time.Hour).Unix()
 		maps.DeleteFunc(edited.RevokedTokens, func(_ string, expiresAt int64) bool { return expiresAt != 0 && expiresAt < forgetBefore })
-		if edited.RevokedTokens[request.Id] = info.ExpiresAt.GetSeconds(); len(edited.RevokedTokens) > maxRevokedTokens {
-			return status.Errorf(codes.FailedPrecondition, "the cluster has the maximum of %d revoked, unexpired tokens", maxRevokedTokens)
+		for index, id := range ids {
+			edited.RevokedTokens[id] = expiries[index]
+		}
+		if len(edited.RevokedTokens) > maxRevokedTokens {
+			return status.Errorf(codes.FailedPrecondition, "the cluster would have more than %d revoked, unexpired tokens; rotate the token key", maxRevokedTokens)
 		}
 		return nil
 	})
 	return &umbrav1.RevokeTokenResponse{}, err
+}
+
+// readTokenExpiry returns a token's expiry in Unix seconds, or 0. Unless isForced,
+// it refuses an unknown ID, because revoking a mistyped one would leave the token valid.
+func (s *tokenService) readTokenExpiry(ctx context.Context, id string, isForced bool) (int64, error) {
+	if !tokenIDPattern.MatchString(id) {
+		return 0, status.Errorf(codes.InvalidArgument, "id is %.40q, expected the 16 characters of a token's ID", id)
+	}
+	setting, err := s.readSetting(ctx, tokenKeyPrefix+id)
+	info := &umbrav1.TokenInfo{}
+	if err := cmp.Or(err, proto.Unmarshal(setting.Value, info)); err != nil {
+		return 0, err
+	}
+	if setting.Revision == 0 && !isForced && id != getCaller(ctx).claims.ID {
+		if join, err := s.readSetting(ctx, joinKeyPrefix+id); join.Revision == 0 {
+			return 0, cmp.Or(err, status.Errorf(codes.NotFound, "the cluster has not recorded a token %s; force the revocation if it was issued offline", id))
+		}
+	}
+	return info.ExpiresAt.GetSeconds(), nil
 }

@@ -562,7 +562,10 @@ func (x *ListTokensResponse) GetNextPageToken() string {
 
 type RevokeTokenRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Up to 10,000. A call rewrites the list of all revoked tokens, so one call with many IDs is much faster than many calls.
+	Ids []string `protobuf:"bytes,3,rep,name=ids,proto3" json:"ids,omitempty"`
+	// A shorthand for one more entry of ids.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Accept an ID that the cluster has not recorded: that of a token from
 	// `umbra cluster init` or `rescue-token`, or of one that a restore has lost.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
@@ -598,6 +601,13 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_token_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RevokeTokenRequest) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -773,8 +783,9 @@ const file_umbra_v1_token_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"i\n" +
 	"\x12ListTokensResponse\x12+\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x13.umbra.v1.TokenInfoR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\":\n" +
-	"\x12RevokeTokenRequest\x12\x0e\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"L\n" +
+	"\x12RevokeTokenRequest\x12\x10\n" +
+	"\x03ids\x18\x03 \x03(\tR\x03ids\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x15\n" +
 	"\x13RevokeTokenResponse\"\\\n" +
