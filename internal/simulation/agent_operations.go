@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -34,6 +35,23 @@ func (d *cellDisk) findIntactVersion(id uint64, content *ledgerpb.Content) *stor
 		}
 	}
 	return nil
+}
+
+// countMissingBytes returns the part of a version's state that is in no version on the disk.
+func (d *cellDisk) countMissingBytes(id uint64, version *storedVersion) int64 {
+	missingShare := 1.0
+	for _, stored := range d.objects[id] {
+		missingShare = min(missingShare, math.Abs(version.state.rewrittenShare-stored.state.rewrittenShare))
+	}
+	return int64(missingShare * float64(version.content.StateBytes))
+}
+
+// sendBytes queues byteCount on the cell's link, and returns the time until they have left.
+func (c *cell) sendBytes(byteCount int64) time.Duration {
+	now := c.fleet.Now()
+	c.linkBusyUntil = max(c.linkBusyUntil, now) + time.Duration(byteCount*int64(time.Second)/c.fleet.linkRate)
+	c.bytesSent += byteCount
+	return c.linkBusyUntil - now
 }
 
 func (c *cell) storeVersion(id uint64, version storedVersion) {
@@ -122,7 +140,7 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job := a.jobs[operation.ID]
-	if job.hasRun || job.share > 0 {
+	if job.advanceRewriting(a.fleet.Now()); job.hasRun || job.share > 0 {
 		output := &umbrav1.Output{Name: job.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
 		job.lastDigest, job.hasRun, result.Outputs = output.Digest, false, []*umbrav1.Output{output}
 	}
@@ -172,10 +190,14 @@ func (a *agent) replicate(operation *core.Operation) {
 		a.completeOperation(operation, core.Result{Status: core.StatusLost})
 		return
 	}
-	result := &core.Result{BytesSent: operation.Content.StateBytes}
+	result := &core.Result{}
+	for _, name := range operation.Cells {
+		result.BytesSent = max(result.BytesSent, a.fleet.findCell(name).disk.countMissingBytes(operation.ID, version))
+	}
+	linkDuration := a.cell.sendBytes(result.BytesSent)
 	var chainDuration time.Duration
 	for _, name := range operation.Cells {
-		duration := a.fleet.DrawDuration(0, a.fleet.operationLatency)
+		duration := linkDuration + a.fleet.DrawDuration(0, a.fleet.operationLatency)
 		chainDuration = max(chainDuration, duration)
 		if peer := a.findReachableAgent(name); peer != nil {
 			peer.Run(func() { peer.receivePush(a, operation.ID, *version, duration, result) })

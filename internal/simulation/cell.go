@@ -16,7 +16,6 @@ const (
 	ratedHeat    = 950_000
 	safetyShare  = 100_000
 	transferHeat = 50_000
-	linkRate     = 100_000_000
 
 	publicationInterval = 10 * time.Second
 	publicationValidity = 30 * time.Second
@@ -35,6 +34,9 @@ type cell struct {
 	limitPercent   int64
 	limitChangedAt time.Duration
 	isDegraded     bool
+	// The cell's link carries one version at a time, until linkBusyUntil.
+	linkBusyUntil time.Duration
+	bytesSent     int64
 	// publishedSequence is the last publication, and acknowledgedSequence the last one committed.
 	publishedSequence, acknowledgedSequence uint64
 }
@@ -64,7 +66,7 @@ func (c *cell) getReading() core.Reading {
 	return core.Reading{
 		Power:    max(0, ratedPower*c.limitPercent/100-safetyShare),
 		Heat:     max(0, ratedHeat*c.limitPercent/100-safetyShare),
-		LinkRate: linkRate, TransferHeat: transferHeat,
+		LinkRate: c.fleet.linkRate, TransferHeat: transferHeat,
 	}
 }
 
@@ -83,7 +85,7 @@ func (c *cell) publish(forecast ...*ledgerpb.LimitStep) {
 	telemetry := &ledgerpb.Telemetry{
 		PublisherIncarnation: 1, Sequence: c.publishedSequence, ValidUntil: now.Add(publicationValidity).UnixMilli(),
 		PowerLimit: limit.Power, HeatLimit: limit.Heat, SafetyPower: safetyShare, SafetyHeat: safetyShare,
-		RatedPower: ratedPower, RatedHeat: ratedHeat, BackplaneBytesPerSecond: linkRate, TransferHeat: transferHeat, Degraded: c.isDegraded,
+		RatedPower: ratedPower, RatedHeat: ratedHeat, BackplaneBytesPerSecond: c.fleet.linkRate, TransferHeat: transferHeat, Degraded: c.isDegraded,
 	}
 	publications := []*ledgerpb.Publication{{Cell: c.name, Platform: c.platform, Telemetry: telemetry, Forecast: forecast}}
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: publications}}}

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/simulation/world"
@@ -20,28 +18,60 @@ const (
 
 // request is one task, as its tenant sees it.
 type request struct {
-	key         *ledgerpb.TaskKey
-	spec        *ledgerpb.Spec
-	home, owner *ledgerChecker
+	key  *ledgerpb.TaskKey
+	slot int
+	// spec is nil until the first submission. pinnedShard is nil if any shard may take it.
+	spec           *ledgerpb.Spec
+	pinnedShard    *ledgerChecker
+	isAcknowledged bool
 }
 
-// openCall is a command without an answer.
+// openCall is a call without an answer.
 type openCall struct {
-	command   *ledgerpb.Command
+	// subject describes the call.
+	subject   any
 	startedAt time.Duration
 }
 
-// execute sends a command to a shard until it has an answer. An attempt that has
-// timed out may still arrive, after any number of later commands.
-func (w *fleetWorkload) execute(from string, shard *ledgerChecker, command *ledgerpb.Command, onResult func(*ledgerpb.Result)) {
-	isAnswered := false
-	call := &openCall{command, w.Now()}
+// beginCall returns the function that ends the call, which reports whether it was still open.
+func (w *fleetWorkload) beginCall(subject any) (call *openCall, end func() bool) {
+	call = &openCall{subject, w.Now()}
 	w.openCalls = append(w.openCalls, call)
-	var attempt func()
-	attempt = func() {
-		if isAnswered {
-			return
+	return call, func() bool {
+		index := slices.Index(w.openCalls, call)
+		if index >= 0 {
+			w.openCalls = slices.Delete(w.openCalls, index, index+1)
 		}
+		return index >= 0
+	}
+}
+
+// retryLater is a client's retry after a retryable error.
+func (w *fleetWorkload) retryLater(description string, retry func()) {
+	_, end := w.beginCall(description)
+	w.Schedule(w.DrawDuration(0, 3*callTimeout), func() {
+		end()
+		retry()
+	})
+}
+
+// repeatUntilEnded makes attempts until one calls end. An attempt that has timed out may
+// still arrive, after any number of later ones.
+func (w *fleetWorkload) repeatUntilEnded(subject any, attempt func(end func() bool)) {
+	call, end := w.beginCall(subject)
+	var repeat func()
+	repeat = func() {
+		if slices.Contains(w.openCalls, call) {
+			attempt(end)
+			w.Schedule(w.DrawDuration(callTimeout/10, callTimeout), repeat)
+		}
+	}
+	repeat()
+}
+
+// execute sends a command to a shard until it has an answer.
+func (w *fleetWorkload) execute(from string, shard *ledgerChecker, command *ledgerpb.Command, onResult func(*ledgerpb.Result)) {
+	w.repeatUntilEnded(command, func(end func() bool) {
 		target := w.leaderHints[shard.id]
 		if target == nil {
 			target = world.DrawOne(w.World, w.servers...)
@@ -51,15 +81,31 @@ func (w *fleetWorkload) execute(from string, shard *ledgerChecker, command *ledg
 			if leader != "" {
 				w.leaderHints[shard.id] = w.findServer(leader)
 			}
-			if result != nil && !isAnswered {
-				isAnswered = true
-				w.openCalls = slices.DeleteFunc(w.openCalls, func(other *openCall) bool { return other == call })
+			if result != nil && end() {
 				onResult(result)
 			}
 		})
-		w.Schedule(w.DrawDuration(callTimeout/10, callTimeout), attempt)
+	})
+}
+
+// query reads the records of requests on any replica, until it has an answer, and checks that the read is linearizable.
+func (w *fleetWorkload) query(shard *ledgerChecker, requests []*request, onResult func(queryResult)) {
+	minRevisions := make([]uint64, len(requests))
+	for index, r := range requests {
+		minRevisions[index] = shard.findTask(r.key.RequestId).GetRevision()
 	}
-	attempt()
+	w.repeatUntilEnded("a read", func(end func() bool) {
+		w.readServer(world.DrawOne(w.World, w.servers...), shard, requests, func(result queryResult) {
+			for index, task := range result.tasks {
+				if w.counters["task reads"]++; task.GetRevision() < minRevisions[index] {
+					w.Failf("P1, P5: a read of %s was answered with {%v} after revision %d had been committed", requests[index].key.RequestId, task, minRevisions[index])
+				}
+			}
+			if end() {
+				onResult(result)
+			}
+		})
+	})
 }
 
 func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
@@ -87,62 +133,39 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 }
 
 // submitRequest creates a task, and schedules later calls about it in random order.
-func (w *fleetWorkload) submitRequest() {
-	key := &ledgerpb.TaskKey{Tenant: world.DrawOne(w.World, "a", "b", "c"), RequestId: fmt.Sprint("r", w.requestCount)}
-	w.requestCount++
-	r := &request{key: key, spec: w.drawSpec(), home: world.DrawOne(w.World, w.shards...)}
-	r.owner = r.home
-	if w.DrawPercent(25) {
+func (w *fleetWorkload) submitRequest(r *request) {
+	if r.spec = w.drawSpec(); w.DrawPercent(25) {
 		pinned := world.DrawOne(w.World, w.cells...)
-		r.spec.Platforms, r.owner = []string{pinned.platform}, pinned.shard
+		r.spec.Platforms, r.pinnedShard = []string{pinned.platform}, pinned.shard
 	}
-	w.submit(r)
+	w.submit(r, w.drawTable())
 	scheduleCall := func(percent int, call func()) {
 		for w.DrawPercent(percent) {
 			w.Schedule(w.DrawDuration(0, 10*time.Second), call)
 		}
 	}
-	scheduleCall(30, func() { w.submit(r) })
-	scheduleCall(10, func() {
-		w.callAboutTask(r, r.owner, &ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: key}}, nil)
-	})
-	scheduleCall(30, func() {
-		w.callAboutTask(r, r.owner, &ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: key}}, nil)
-	})
-	scheduleCall(60, func() { w.readTask(key, r.owner) })
+	callOwner := func(command *ledgerpb.Command) {
+		w.findOwner(r, w.drawTable(), func(owner *ledgerChecker) { w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {}) })
+	}
+	scheduleCall(30, func() { w.submit(r, w.drawTable()) })
+	scheduleCall(10, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: r.key}}) })
+	scheduleCall(30, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: r.key}}) })
+	scheduleCall(50, func() { w.findOwner(r, w.drawTable(), func(*ledgerChecker) {}) })
 	if r.spec.Power > approvalThreshold {
 		scheduleCall(60, func() {
-			approval := &ledgerpb.ApproveCommand{Key: key, Approved: w.DrawPercent(80)}
-			w.callAboutTask(r, r.owner, &ledgerpb.Command{Kind: &ledgerpb.Command_Approve{Approve: approval}}, nil)
+			callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: r.key, Approved: w.DrawPercent(80)}}})
 		})
 	}
 }
 
-// submit asks the home shard and, if that commits a pointer, the owner.
-func (w *fleetWorkload) submit(r *request) {
-	newCommand := func(forwardTo *uint32) *ledgerpb.Command {
-		submission := &ledgerpb.SubmitCommand{Tenant: r.key.Tenant, RequestId: r.key.RequestId, Spec: proto.CloneOf(r.spec), ForwardTo: forwardTo}
-		return &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: submission}}
-	}
-	requireDecision := func(result *ledgerpb.Result) {
-		if w.counters["submissions acknowledged"]++; result.Task.GetDecision() == nil {
-			w.Failf("P1: the submission of %s was answered without a decision: %v", r.key.RequestId, result)
-		}
-	}
-	if r.home == r.owner {
-		w.callAboutTask(r, r.home, newCommand(nil), requireDecision)
-		return
-	}
-	w.callAboutTask(r, r.home, newCommand(new(uint32(r.owner.id))), func(pointer *ledgerpb.Result) {
-		if pointer.Task.GetStatus() != ledgerpb.Status_STATUS_FORWARDED || pointer.Task.OwnerShard != uint32(r.owner.id) {
-			w.Failf("P1: the home shard of %s answered %v, expected a pointer to shard %d", r.key.RequestId, pointer, r.owner.id)
-		}
-		w.callAboutTask(r, r.owner, newCommand(nil), requireDecision)
-	})
+func (w *fleetWorkload) addRequest() *request {
+	key := &ledgerpb.TaskKey{Tenant: world.DrawOne(w.World, "a", "b", "c"), RequestId: fmt.Sprint("r", len(w.requests))}
+	w.requests = append(w.requests, &request{key: key, slot: w.Random.IntN(slotCount)})
+	return w.requests[len(w.requests)-1]
 }
 
 // callAboutTask executes a command, and checks that its answer is committed and no
-// older than what had been committed when the call began. onResult may be nil.
+// older than what had been committed when the call began.
 func (w *fleetWorkload) callAboutTask(r *request, shard *ledgerChecker, command *ledgerpb.Command, onResult func(*ledgerpb.Result)) {
 	minRevision := shard.findTask(r.key.RequestId).GetRevision()
 	w.execute(clientHost, shard, command, func(result *ledgerpb.Result) {
@@ -153,8 +176,6 @@ func (w *fleetWorkload) callAboutTask(r *request, shard *ledgerChecker, command 
 		if result.Task != nil && command.GetExplain() == nil {
 			shard.checkCommitted("an answer", result.Task)
 		}
-		if onResult != nil {
-			onResult(result)
-		}
+		onResult(result)
 	})
 }

@@ -27,22 +27,29 @@ type fleetWorkload struct {
 	// operationLatency bounds the time of an agent's disk operation or transfer.
 	operationLatency time.Duration
 
-	requestCount int
-	openCalls    []*openCall
-	leaderHints  []*server // by shard
+	// linkRate is in bytes a second.
+	linkRate int64
+
+	// requests lists them all from the start, and slotTables every table so far.
+	requests    []*request
+	slotTables  []slotTable
+	openCalls   []*openCall
+	leaderHints []*server // by shard
+	watchers    []*watcher
 }
 
-func newFleetWorkload(c *cluster) *fleetWorkload {
-	w := &fleetWorkload{cluster: c, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
+func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
+	w := &fleetWorkload{cluster: c, linkRate: 100_000_000, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
 	c.tickInterval, c.otherHosts = 25*time.Millisecond, []string{clientHost}
-	if c.DrawPercent(20) {
+	for len(c.groups) < shardCount {
 		c.addGroup()
 	}
+	owners := map[string]uint32{}
 	for _, group := range c.groups {
-		shard := newLedgerChecker(group)
+		shard := newLedgerChecker(group, owners)
 		group.onEntry = shard.applyEntry
 		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
-		platformCount, cellsPerPlatform := 2+c.Random.IntN(2), 2+c.Random.IntN(2)/len(c.groups)
+		platformCount, cellsPerPlatform := 2+c.Random.IntN(2)/max(1, shardCount-1), 2+c.Random.IntN(2)/shardCount
 		for index := range platformCount * cellsPerPlatform {
 			platform := fmt.Sprint("p", 10*int(group.id)+index/cellsPerPlatform)
 			cell := &cell{fleet: w, shard: shard, name: fmt.Sprint(platform, "-c", index%cellsPerPlatform), platform: platform, limitPercent: 100}
@@ -50,6 +57,8 @@ func newFleetWorkload(c *cluster) *fleetWorkload {
 			w.cells, c.otherHosts = append(w.cells, cell), append(c.otherHosts, cell.name)
 		}
 	}
+	homes := w.drawHomes()
+	w.slotTables = []slotTable{{homes: homes, previousHomes: homes}}
 	return w
 }
 
@@ -61,7 +70,7 @@ func (w *fleetWorkload) findCell(name string) *cell {
 	return nil
 }
 
-func (w *fleetWorkload) startLoad() []fault {
+func (w *fleetWorkload) startCells() {
 	hardware := w.StartProcess(func() {})
 	for _, cell := range w.cells {
 		cell.start()
@@ -69,19 +78,33 @@ func (w *fleetWorkload) startLoad() []fault {
 		hardware.Repeat(publicationInterval, func() { cell.publish() })
 		hardware.Repeat(time.Second, cell.checkTrueLimit)
 	}
+}
+
+func (w *fleetWorkload) startLoad() []fault {
+	w.startCells()
 	for _, shard := range w.shards {
 		policy := &ledgerpb.Policy{ApprovalThreshold: approvalThreshold, CellTimeout: world.DrawOne[int64](w.World, 0, 3_000), PlatformTimeout: world.DrawOne[int64](w.World, 0, 5_000)}
 		w.execute(clientHost, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}, func(*ledgerpb.Result) {})
 	}
 	for range world.DrawOne(w.World, 6, 15, 40) {
-		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), w.submitRequest)
+		r := w.addRequest()
+		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), func() { w.submitRequest(r) })
 	}
-	hardware.Repeat(500*time.Millisecond, w.checkDeadlines)
+	clients := w.StartProcess(func() {})
+	clients.Repeat(500*time.Millisecond, w.checkDeadlines)
+	w.startWatchers(clients)
+	if len(w.shards) > 1 && w.DrawPercent(70) {
+		clients.Repeat(world.DrawOne(w.World, 500*time.Millisecond, 3*time.Second), w.moveSlots)
+	}
 	return append(w.listCellFaults(), fault{name: "leadership transfer", inject: w.transferLeadership})
 }
 
-// stopLoad has nothing to do, since every call was scheduled with its task.
-func (*fleetWorkload) stopLoad() {}
+// stopLoad need not stop the calls, since each was scheduled with its task.
+func (w *fleetWorkload) stopLoad() {
+	for _, watcher := range w.watchers {
+		watcher.finalSequence = watcher.shard.sequence
+	}
+}
 
 // checkDeadlines checks that no task waits past its deadline while the ledger is available.
 func (w *fleetWorkload) checkDeadlines() {
@@ -107,8 +130,13 @@ func (w *fleetWorkload) checkDeadlines() {
 func (w *fleetWorkload) findUnfinishedWork() string {
 	for _, call := range w.openCalls {
 		// Telemetry never stops, so a recent publication may be open.
-		if call.command.GetPublish() == nil || w.Now()-call.startedAt > callTimeout {
-			return fmt.Sprintf("the call {%v} has no answer", call.command)
+		if command, _ := call.subject.(*ledgerpb.Command); command.GetPublish() == nil || w.Now()-call.startedAt > callTimeout {
+			return fmt.Sprintf("%v has no answer", call.subject)
+		}
+	}
+	for _, watcher := range w.watchers {
+		if watcher.cursor < watcher.finalSequence {
+			return fmt.Sprintf("the watcher of shard %d is at transaction %d, expected %d", watcher.shard.id, watcher.cursor, watcher.finalSequence)
 		}
 	}
 	for _, shard := range w.shards {

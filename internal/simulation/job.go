@@ -16,6 +16,8 @@ type job struct {
 	task *ledgerpb.Task
 	jobState
 	share float64
+	// advancedAt is the time up to which rewrittenShare is counted.
+	advancedAt time.Duration
 	// hasRun is set if the job has had power since its last capture.
 	hasRun    bool
 	hasExited bool
@@ -28,6 +30,14 @@ type job struct {
 type jobState struct {
 	lastDigest string
 	runTime    time.Duration
+	// rewrittenShare is how many times over the job has rewritten its state.
+	rewrittenShare float64
+}
+
+// advanceRewriting has the job rewrite its state as fast as it declared.
+func (j *job) advanceRewriting(now time.Duration) {
+	work := j.share * float64(j.task.Spec.Power*(now-j.advancedAt).Milliseconds())
+	j.rewrittenShare, j.advancedAt = j.rewrittenShare+driver.ComputeDirtyShare(j.task, int64(work)), now
 }
 
 // runPrograms advances the exec jobs. A program may finish early or overrun, fail, and ask for checkpoints.
@@ -56,6 +66,7 @@ func (a *agent) runPrograms() {
 // SetPowerShare implements core.Effects.
 func (a *agent) SetPowerShare(taskID uint64, share float64) {
 	if job := a.jobs[taskID]; job != nil {
+		job.advanceRewriting(a.fleet.Now())
 		job.hasRun, job.share = job.hasRun || job.share > 0, share
 	}
 }

@@ -15,8 +15,11 @@ import (
 // bugs, and it compares the records with what is really on the cells' disks.
 type ledgerChecker struct {
 	*group
-	sequence uint64
-	time     int64
+	sequence     uint64
+	time         int64
+	transactions []*ledgerpb.Transaction
+	// owners is shared by all shards, and holds the one that decides each request ID.
+	owners map[string]uint32
 	// revisions holds every committed record of each task, oldest first.
 	revisions map[uint64][]*ledgerpb.Task
 	taskIDs   map[string]uint64 // by request ID
@@ -37,16 +40,16 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 	return versionKey{id, content.GetEpoch(), content.GetSequence()}
 }
 
-func newLedgerChecker(g *group) *ledgerChecker {
+func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
-		group: g, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
+		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
 		committedDigests: map[string]bool{},
 	}
 }
 
 func isLive(task *ledgerpb.Task) bool {
-	return task.Status == ledgerpb.Status_STATUS_PENDING || task.Status == ledgerpb.Status_STATUS_STARTED
+	return task.GetStatus() == ledgerpb.Status_STATUS_PENDING || task.GetStatus() == ledgerpb.Status_STATUS_STARTED
 }
 
 // findTask returns the latest committed record of a request, or nil.
@@ -86,7 +89,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	if l.sequence++; transaction.Sequence != l.sequence || transaction.Time < l.time {
 		c.Failf("order: transaction %d at %d follows %d at %d", transaction.Sequence, transaction.Time, l.sequence-1, l.time)
 	}
-	l.time = transaction.Time
+	l.time, l.transactions = transaction.Time, append(l.transactions, transaction)
 	c.counters["transactions committed"]++
 	var changedCells []string
 	for _, cell := range transaction.Cells {
@@ -120,6 +123,9 @@ func (s taskSummary) String() string {
 
 func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	c, old := l.cluster, l.findTask(task.RequestId)
+	if isPointer(old) && old.OwnerShard == uint32(l.id) && !isPointer(task) {
+		old = nil // A shard's pointer to itself only holds the request ID until the task arrives.
+	}
 	switch {
 	case old != nil && old.Id != task.Id:
 		c.Failf("P1: request %s has the tasks %d and %d", task.RequestId, old.Id, task.Id)
@@ -131,11 +137,24 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		l.checkDecision(old, task)
 		l.checkCheckpoint(old, task)
 	}
+	l.recordOwner(task)
 	l.taskIDs[task.RequestId], l.revisions[task.Id], l.liveTasks[task.Id] = task.Id, append(l.revisions[task.Id], task), task
 	if !isLive(task) {
 		delete(l.liveTasks, task.Id)
 		c.counters["tasks: "+task.Status.String()]++
 	}
+}
+
+// recordOwner checks that every pointer and task of a request ID, on any shard, names one owner.
+func (l *ledgerChecker) recordOwner(task *ledgerpb.Task) {
+	owner := uint32(l.id)
+	if isPointer(task) {
+		owner = task.OwnerShard
+	}
+	if known, isKnown := l.owners[task.RequestId]; isKnown && known != owner {
+		l.cluster.Failf("P5: request %s has the owners %d and %d", task.RequestId, known, owner)
+	}
+	l.owners[task.RequestId] = owner
 }
 
 func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -119,21 +120,40 @@ func (w *fleetWorkload) callServer(from string, target *server, checker *ledgerC
 	})
 }
 
-// readTask reads a live task on any replica, and checks that the read is linearizable.
-func (w *fleetWorkload) readTask(key *ledgerpb.TaskKey, checker *ledgerChecker) {
-	before := checker.findTask(key.RequestId)
-	w.sendToMachine(clientHost, world.DrawOne(w.World, w.servers...), checker, func(m *shardMachine) {
-		var task *ledgerpb.Task
-		m.core.Read(func(state *ledger.State, _ int64) { task = state.FindTask(key.Tenant, key.RequestId) }, func(err error) {
-			switch {
-			case err != nil:
-				return
-			case task == nil && before != nil && isLive(checker.findTask(key.RequestId)), task != nil && task.Revision < before.GetRevision():
-				w.Failf("P1, P5: %s answered a read with {%v} after revision %d had been committed", m.name, task, before.Revision)
-			case task != nil:
-				checker.checkCommitted("a read", task)
+// queryResult is what a read of a shard returns.
+type queryResult struct {
+	// tasks holds the task or the pointer of each request, or nil.
+	tasks []*ledgerpb.Task
+	fence *ledgerpb.Setting
+}
+
+func (r queryResult) getFence() uint64 {
+	version, _ := binary.Uvarint(r.fence.GetValue())
+	return version
+}
+
+// readServer makes one attempt at a read. As in production, what is not live comes from the store.
+func (w *fleetWorkload) readServer(target *server, checker *ledgerChecker, requests []*request, reply func(queryResult)) {
+	w.sendToMachine(clientHost, target, checker, func(m *shardMachine) {
+		var result queryResult
+		m.core.Read(func(state *ledger.State, _ int64) {
+			result.fence = state.Setting(ledger.SlotFenceKey)
+			for _, r := range requests {
+				result.tasks = append(result.tasks, state.FindTask(r.key.Tenant, r.key.RequestId))
 			}
-			w.counters["task reads"]++
+		}, func(err error) {
+			if err != nil {
+				return
+			}
+			for index, r := range requests {
+				if result.tasks[index] == nil {
+					result.tasks[index] = findLastRecord(m.store.transactions, r.key.RequestId)
+				}
+				if task := result.tasks[index]; task != nil {
+					checker.checkCommitted("a read", task)
+				}
+			}
+			w.network.SendPacket(target.name, clientHost, func() { reply(result) })
 		})
 	})
 }

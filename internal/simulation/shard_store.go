@@ -63,15 +63,23 @@ func (s *shardStore) InstallSnapshot(consensus.Position) error {
 func (s *shardStore) FindFinishedTasks(keys []store.RequestKey) (*store.Lookup, error) {
 	lookup := &store.Lookup{Sequence: s.WrittenSequence(), Tasks: make([]*ledgerpb.Task, len(keys))}
 	for index, key := range keys {
-		for _, transaction := range s.written {
-			for _, task := range transaction.Tasks {
-				if task.RequestId == key.RequestID && task.Tenant == key.Tenant && !isLive(task) {
-					lookup.Tasks[index] = task
-				}
-			}
+		if task := findLastRecord(s.written, key.RequestID); !isLive(task) {
+			lookup.Tasks[index] = task
 		}
 	}
 	return lookup, nil
+}
+
+// findLastRecord returns the last task or pointer of a request ID, or nil. Request IDs are unique among the tenants.
+func findLastRecord(transactions []*ledgerpb.Transaction, requestID string) *ledgerpb.Task {
+	for _, transaction := range slices.Backward(transactions) {
+		for _, task := range transaction.Tasks {
+			if task.RequestId == requestID {
+				return task
+			}
+		}
+	}
+	return nil
 }
 
 func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
@@ -81,6 +89,9 @@ func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position
 		header.Sequence, header.Time = transaction.Sequence, transaction.Time
 		if transaction.Policy != nil {
 			header.Policy = transaction.Policy
+		}
+		if len(transaction.Settings) > 0 { // The slot fence is the only one.
+			header.Settings = transaction.Settings
 		}
 		for _, cell := range transaction.Cells {
 			cells[cell.Name] = cell

@@ -70,7 +70,7 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	case WorkloadLog:
 		cluster.workload, faultDuration, recoveryTimeout = newLogWorkload(cluster), 12*time.Second, 30*time.Second
 	case WorkloadFleet:
-		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster), fleetFaultDuration, 90*time.Second
+		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3)), fleetFaultDuration, 90*time.Second
 	default:
 		panic(fmt.Sprintf("unknown workload %q", kind))
 	}
