@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -40,6 +38,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	}
 	owner := p.getTenant(command.Tenant)
 	if limit := p.getQuota(command.Tenant).liveTasks; owner.liveTasks >= limit {
+		p.noteShortfall(command.Tenant, 0)
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, limit %d", command.Tenant, owner.liveTasks, limit)
 	}
 	task := p.newTask(now, command)
@@ -151,12 +150,8 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (cause, bool) {
 	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
 		return cause{umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork}, true
 	}
-	limits := p.getQuota(task.Tenant)
-	if total := p.state.Quota(task.Tenant).GetTotal(); total != nil {
-		// This shard's share of a cluster-wide limit can grow.
-		limits.runningPower, limits.reservedWork = cmp.Or(total.RunningPower, limits.runningPower), cmp.Or(total.ReservedWork, limits.reservedWork)
-	}
-	return limits.check(task, &tenant{})
+	total := p.getTotalQuota(task.Tenant)
+	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.check(task, &tenant{})
 }
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,7 +11,7 @@ import (
 const (
 	// uploadRetention is for how many milliseconds an unfinished upload can be resumed.
 	uploadRetention = 24 * 3_600_000
-	// DefaultStorageQuota bounds the bytes of one tenant's artifacts in a shard.
+	// DefaultStorageQuota bounds the bytes of one tenant's artifacts.
 	DefaultStorageQuota = 1 << 40
 )
 
@@ -61,14 +60,12 @@ func (c *custodian) createArtifact(now int64, command *ledgerpb.ArtifactCommand,
 		}
 		return &ledgerpb.Result{Object: existing}
 	}
-	quota := cmp.Or(c.state.Quota(command.Tenant).GetStorageBytes(), c.state.Policy().DefaultQuota.GetStorageBytes(), DefaultStorageQuota)
 	used := c.artifactUsage[command.Tenant]
 	if used.count >= MaxArtifactCount {
 		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the tenant has %d artifacts in this shard, which is the limit", used.count)
 	}
-	if used.byteCount+create.SizeBytes > quota {
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used",
-			create.SizeBytes, used.byteCount, quota)
+	if refusal := c.planner.checkStorageQuota(command.Tenant, used.byteCount, create.SizeBytes); refusal != nil {
+		return refusal
 	}
 	object := &ledgerpb.Object{
 		Id: c.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest,

@@ -34,6 +34,7 @@ type Planner struct {
 	custodian *custodian
 	fleet     fleet
 	tenants   tenantIndex
+	shortfalls shortfallIndex
 	backlog   backlog
 	margins   margins
 	scratch   scratch

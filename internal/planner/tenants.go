@@ -12,7 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// DefaultLiveTasks bounds the unfinished tasks of a tenant in one shard.
+// DefaultLiveTasks bounds the unfinished tasks of a tenant.
 const DefaultLiveTasks = 1_000_000
 
 // A tenant's share of the fleet's power is its weight over the weights of all
@@ -67,13 +67,14 @@ type quota struct {
 }
 
 func (p *Planner) getQuota(name string) quota {
-	own, shared := p.state.Quota(name), p.state.Policy().DefaultQuota
+	own, policy := p.state.Quota(name), p.state.Policy()
+	shared := policy.DefaultQuota
 	return quota{
-		runningPower:  cmp.Or(own.GetRunningPower(), shared.GetRunningPower()),
-		reservedWork:  cmp.Or(own.GetReservedWork(), shared.GetReservedWork()),
-		criticalPower: cmp.Or(own.GetCriticalPower(), shared.GetCriticalPower()),
+		runningPower:  cmp.Or(own.GetRunningPower(), ComputeEvenShare(shared.GetRunningPower(), policy)),
+		reservedWork:  cmp.Or(own.GetReservedWork(), ComputeEvenShare(shared.GetReservedWork(), policy)),
+		criticalPower: cmp.Or(own.GetCriticalPower(), ComputeEvenShare(shared.GetCriticalPower(), policy)),
 		weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
-		liveTasks:     cmp.Or(own.GetLiveTasks(), shared.GetLiveTasks(), DefaultLiveTasks),
+		liveTasks:     cmp.Or(own.GetLiveTasks(), ComputeEvenShare(cmp.Or(shared.GetLiveTasks(), DefaultLiveTasks), policy)),
 	}
 }
 
@@ -221,7 +222,11 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 	if len(task.Reservation) > 0 {
 		return cause{}, false
 	}
-	return p.getQuota(owner.name).check(task, owner)
+	why, isExceeded := p.getQuota(owner.name).check(task, owner)
+	if isExceeded {
+		p.noteShortfall(owner.name, 0)
+	}
+	return why, isExceeded
 }
 
 // check returns the limit that the task would exceed on top of the usage of owner, if any.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -20,6 +21,9 @@ import (
 // 0 moves unused share to the shards where tasks wait. It lowers shares first,
 // reads again what each shard holds, and only then raises the others, so a
 // failure between the steps leaves quota unused, never exceeded.
+//
+// The default quota is divided evenly, without a record. A tenant that an even
+// share holds back gets an empty total, and so shares of its own, until it is idle.
 const (
 	quotaKeyPrefix = "quota/"
 	policyInterval = time.Second
@@ -144,28 +148,64 @@ func computeShares(total *ledgerpb.Quota, accounts []account, isRaising bool) []
 	return shares
 }
 
-// rebalanceQuota runs both steps on the shards below shardCount. The caller holds policyMutex.
-func (s *Server) rebalanceQuota(ctx context.Context, total *ledgerpb.Quota, shardCount uint32) error {
+// rebalanceQuota runs both steps for a tenant that has the quota own, and reports
+// whether the even shares of the default would now do as well. The caller holds policyMutex.
+func (s *Server) rebalanceQuota(ctx context.Context, own *ledgerpb.Quota, shardCount uint32) (isDefault bool, err error) {
 	if shardCount == 1 {
-		_, err := s.execute(ctx, 0, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: total}})
-		return err
+		return false, s.setShare(ctx, 0, own)
 	}
+	policy, err := s.readPolicy(ctx, 0)
+	if err != nil {
+		return false, err
+	}
+	total := planner.AddQuotaDefaults(own, policy)
+	isDefault = proto.Equal(own, &ledgerpb.Quota{Tenant: own.Tenant})
 	for _, isRaising := range []bool{false, true} {
-		accounts, err := s.readAccounts(ctx, total.Tenant, shardCount)
+		accounts, err := s.readAccounts(ctx, own.Tenant, shardCount)
 		if err != nil {
-			return err
+			return false, err
+		}
+		stored := make([]*ledgerpb.Quota, shardCount)
+		for shard := range accounts {
+			stored[shard], accounts[shard].share = accounts[shard].share, addEvenShares(accounts[shard].share, policy)
+			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		shares := computeShares(total, accounts, isRaising)
-		if err := forEachShard(shardCount, func(shard uint32) (err error) {
-			if !proto.Equal(shares[shard], accounts[shard].share) {
-				_, err = s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: shares[shard]}})
+		if err := forEachShard(shardCount, func(shard uint32) error {
+			// The shard must follow a change of the default weight, or of a default total, by itself.
+			if shares[shard].Weight, shares[shard].Total = own.Weight, own; proto.Equal(shares[shard], stored[shard]) {
+				return nil
 			}
-			return err
+			return s.setShare(ctx, shard, shares[shard])
 		}); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return isDefault, nil
+}
+
+func (s *Server) setShare(ctx context.Context, shard uint32, share *ledgerpb.Quota) error {
+	_, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: share}})
+	return err
+}
+
+// addEvenShares returns the limits that a shard enforces when it has share.
+func addEvenShares(share *ledgerpb.Quota, policy *ledgerpb.Policy) *ledgerpb.Quota {
+	enforced, defaults := proto.CloneOf(share), listDimensions(planner.AddQuotaDefaults(nil, policy))
+	for index, dimension := range listDimensions(enforced) {
+		*dimension = cmp.Or(*dimension, planner.ComputeEvenShare(*defaults[index], policy))
+	}
+	return enforced
+}
+
+func isIdle(position account) bool { return proto.Size(position.held)+proto.Size(position.waiting) == 0 }
+
+// releaseShares returns a tenant whose shares are even to the default. The caller holds policyMutex.
+func (s *Server) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
+	if err := forEachShard(shardCount, func(shard uint32) error { return s.setShare(ctx, shard, &ledgerpb.Quota{Tenant: tenant}) }); err != nil {
+		return err
+	}
+	return s.updateSetting(ctx, nil, formatQuotaKey(tenant), func([]byte) ([]byte, error) { return nil, nil })
 }
 
 // changeQuota stores total, and divides it. The caller holds policyMutex.
@@ -173,7 +213,8 @@ func (s *Server) changeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, t
 	if err := s.updateSetting(ctx, audit, formatQuotaKey(total.Tenant), func([]byte) ([]byte, error) { return proto.Marshal(total) }); err != nil {
 		return err
 	}
-	return s.rebalanceQuota(ctx, total, s.loadView().shardCount)
+	_, err := s.rebalanceQuota(ctx, total, s.loadView().shardCount)
+	return err
 }
 
 // prepareLastShard gives a new shard the policy, and the least share of each
@@ -187,13 +228,14 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 		return nil
 	}
 	totals, err := s.listTotalQuotas(ctx)
-	if err := cmp.Or(err, s.copyPolicy(ctx, current.shardCount+1)); err != nil {
+	policy, policyErr := s.readPolicy(ctx, 0)
+	if err := cmp.Or(err, policyErr, s.copyPolicy(ctx, current.shardCount+1)); err != nil {
 		return err
 	}
 	var commands []*ledgerpb.Command
 	for _, total := range totals {
-		share := proto.CloneOf(total)
-		share.Total = total
+		share := planner.AddQuotaDefaults(total, policy)
+		share.Weight, share.Total = total.Weight, total
 		for _, dimension := range listDimensions(share) {
 			*dimension = min(*dimension, 1)
 		}
@@ -202,7 +244,7 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 	return s.executeAll(ctx, current.shardCount, commands)
 }
 
-// escrowBalancer visits the tenants that have a quota, in turn.
+// escrowBalancer visits the tenants that have a total, in turn.
 type escrowBalancer struct {
 	*Server
 	remaining []*ledgerpb.Quota
@@ -214,23 +256,54 @@ func (b *escrowBalancer) reconcileShards(ctx context.Context) {
 		return
 	}
 	err := b.runLocked(ctx, func(ctx context.Context) error { return b.copyPolicy(ctx, b.loadView().shardCount) })
-	if err == nil && len(b.remaining) == 0 {
-		b.remaining, err = b.listTotalQuotas(ctx)
+	var tenants []string
+	if err == nil {
+		tenants, err = b.selectTenants(ctx)
 	}
-	for count := 0; err == nil && count < tenantsPerRound && len(b.remaining) > 0; count++ {
-		tenant := b.remaining[0].Tenant
-		b.remaining = b.remaining[1:]
-		err = b.runLocked(ctx, func(ctx context.Context) error {
-			total, err := b.readTotalQuota(ctx, tenant)
-			if err != nil {
-				return err
-			}
-			return b.rebalanceQuota(ctx, total, b.loadView().shardCount)
-		})
+	for index := 0; err == nil && index < len(tenants); index++ {
+		err = b.runLocked(ctx, func(ctx context.Context) error { return b.visitTenant(ctx, tenants[index]) })
 	}
 	if err != nil {
 		b.logger.Debug("policy and quotas not reconciled", "error", err)
 	}
+}
+
+// selectTenants returns some of the tenants that need shares of their own, and the next of those that have them.
+func (b *escrowBalancer) selectTenants(ctx context.Context) ([]string, error) {
+	short := make([][]string, b.loadView().shardCount)
+	err := forEachShard(uint32(len(short)), func(shard uint32) error {
+		result, err := b.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_ShortTenants{ShortTenants: true}})
+		short[shard] = result.GetShortTenants()
+		return err
+	})
+	if err == nil && len(b.remaining) == 0 {
+		b.remaining, err = b.listTotalQuotas(ctx)
+	}
+	tenants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(short...))))
+	tenants = tenants[:min(len(tenants), tenantsPerRound)]
+	for count := 0; count < tenantsPerRound && len(b.remaining) > 0; count++ {
+		tenants, b.remaining = append(tenants, b.remaining[0].Tenant), b.remaining[1:]
+	}
+	return tenants, err
+}
+
+func (b *escrowBalancer) visitTenant(ctx context.Context, tenant string) error {
+	// The total comes first, so that every share has one and stays in the rotation.
+	own := &ledgerpb.Quota{Tenant: tenant}
+	if err := b.updateSetting(ctx, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+		if len(value) == 0 {
+			return proto.Marshal(own)
+		}
+		return value, proto.Unmarshal(value, own)
+	}); err != nil {
+		return err
+	}
+	shardCount := b.loadView().shardCount
+	isDefault, err := b.rebalanceQuota(ctx, own, shardCount)
+	if err != nil || !isDefault {
+		return err
+	}
+	return b.releaseShares(ctx, tenant, shardCount)
 }
 
 // runLocked holds policyMutex briefly enough that an operator's change still fits in quorumTimeout.

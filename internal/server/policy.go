@@ -48,7 +48,7 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	resolved := &ledgerpb.Policy{
 		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: planner.DefaultObjectRetention,
 		CellTimeout: planner.DefaultCellTimeout, PlatformTimeout: planner.DefaultPlatformTimeout,
-		DefaultQuota: &ledgerpb.Quota{Weight: 1, LiveTasks: planner.DefaultLiveTasks, StorageBytes: planner.DefaultStorageQuota},
+		DefaultQuota: planner.AddQuotaDefaults(nil, policy),
 	}
 	proto.Merge(resolved, policy)
 	return resolved
@@ -101,6 +101,10 @@ func (s *Server) copyPolicy(ctx context.Context, shardCount uint32) error {
 	expected, err := s.readPolicy(ctx, 0)
 	if err != nil {
 		return err
+	}
+	expected = proto.CloneOf(expected)
+	if count := len(s.loadView().Shards); count > 1 {
+		expected.ShardCount = uint32(count)
 	}
 	return forEachShard(shardCount, func(shard uint32) error {
 		actual, err := s.readPolicy(ctx, shard)

@@ -174,8 +174,21 @@ func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 
 func TestQuotaIsSharedAmongShards(t *testing.T) {
 	t.Parallel()
-	c, ctx := startShardedFleet(t), t.Context()
+	c := startShardedFleet(t)
 	requireValue(c.RunCommand(t, "tenant", "set-quota", clustertest.TenantName, "--running-power", "500W"))
+	checkSharedQuota(t, c)
+}
+
+func TestDefaultQuotaIsSharedAmongShards(t *testing.T) {
+	t.Parallel()
+	c, ctx := startShardedFleet(t), t.Context()
+	requireValue(c.Operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{RunningPowerWatts: 500}}}))
+	checkSharedQuota(t, c)
+}
+
+// checkSharedQuota requires a quota of 500 W. Each task needs more than an even share of it.
+func checkSharedQuota(t *testing.T, c *clustertest.Cluster) {
+	ctx := t.Context()
 	requireValue(c.Tenant.Submit(ctx, "first", newTestSpec(400, "p0")))
 	waitForState(t, c.Tenant, "first", stateRunning)
 	if second := requireValue(c.Tenant.Submit(ctx, "second", newTestSpec(400, "p1"))); second.Decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {

@@ -140,3 +140,27 @@ func TestListAndWatchNameTheMissingShard(t *testing.T) {
 		}
 	}
 }
+
+func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 10}}}))
+	// The client retries until shard 0, whose even share is 5, has got more.
+	requestIDs := c.listRequestIDs(0, 8)
+	for _, requestID := range requestIDs {
+		requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0")))
+	}
+	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
+	for _, requestID := range c.listRequestIDs(1, 5) {
+		if _, err := direct.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: requestID, Spec: newTestSpec(10, "p1")}, token); err == nil {
+			requestIDs = append(requestIDs, requestID)
+		}
+	}
+	if len(requestIDs) > 10 {
+		t.Errorf("the tenant has %d live tasks, expected at most 10", len(requestIDs))
+	}
+	for _, requestID := range requestIDs {
+		requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
+	}
+	clustertest.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(requireValue(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
+}

@@ -6,11 +6,11 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/convert"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -46,12 +46,7 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
 		return nil, err
 	}
-	quota := addPolicyDefaults(policy).DefaultQuota
-	for _, dimension := range listDimensions(quota) {
-		// The default quota applies on each shard.
-		*dimension = min(*dimension, maxAmount/int64(len(accounts))) * int64(len(accounts))
-	}
-	proto.Merge(quota, own)
+	quota := planner.AddQuotaDefaults(own, policy)
 	held, usage := &ledgerpb.Quota{}, &umbrav1.Usage{Tenant: tenant}
 	for _, account := range accounts {
 		addAmounts(held, account.held)

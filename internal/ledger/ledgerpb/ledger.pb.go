@@ -2064,7 +2064,9 @@ type Policy struct {
 	// Silence after which a whole platform is fenced.
 	PlatformTimeout int64 `protobuf:"varint,6,opt,name=platform_timeout,json=platformTimeout,proto3" json:"platform_timeout,omitempty"`
 	// Applies to a tenant that has no quota of its own.
-	DefaultQuota  *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	// The number of shards among which default_quota is divided.
+	ShardCount    uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2148,13 @@ func (x *Policy) GetDefaultQuota() *Quota {
 		return x.DefaultQuota
 	}
 	return nil
+}
+
+func (x *Policy) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
 }
 
 // Quota is a shard's share of a tenant's limits. A zero field selects the default.
@@ -2584,7 +2593,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xbc\x02\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xdd\x02\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -2592,7 +2601,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10object_retention\x18\x04 \x01(\x03R\x0fobjectRetention\x12!\n" +
 	"\fcell_timeout\x18\x05 \x01(\x03R\vcellTimeout\x12)\n" +
 	"\x10platform_timeout\x18\x06 \x01(\x03R\x0fplatformTimeout\x128\n" +
-	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\"\x97\x02\n" +
+	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\x12\x1f\n" +
+	"\vshard_count\x18\x14 \x01(\rR\n" +
+	"shardCount\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +

@@ -52,6 +52,7 @@ type Query struct {
 	//	*Query_Account
 	//	*Query_Requests
 	//	*Query_SlotRequests
+	//	*Query_ShortTenants
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -261,6 +262,15 @@ func (x *Query) GetSlotRequests() *SlotSet {
 	return nil
 }
 
+func (x *Query) GetShortTenants() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_ShortTenants); ok {
+			return x.ShortTenants
+		}
+	}
+	return false
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -350,6 +360,11 @@ type Query_SlotRequests struct {
 	SlotRequests *SlotSet `protobuf:"bytes,19,opt,name=slot_requests,json=slotRequests,proto3,oneof"`
 }
 
+type Query_ShortTenants struct {
+	// short_tenants.
+	ShortTenants bool `protobuf:"varint,30,opt,name=short_tenants,json=shortTenants,proto3,oneof"`
+}
+
 func (*Query_Task) isQuery_Kind() {}
 
 func (*Query_Decisions) isQuery_Kind() {}
@@ -383,6 +398,8 @@ func (*Query_Account) isQuery_Kind() {}
 func (*Query_Requests) isQuery_Kind() {}
 
 func (*Query_SlotRequests) isQuery_Kind() {}
+
+func (*Query_ShortTenants) isQuery_Kind() {}
 
 type TaskKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -547,7 +564,9 @@ type QueryResult struct {
 	Held    *ledgerpb.Quota `protobuf:"bytes,13,opt,name=held,proto3" json:"held,omitempty"`
 	Waiting *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The shard creates no task for a server whose slot table is older than this version.
-	SlotFence     uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
+	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
+	// Some of the tenants that their even share of the default quota has held back.
+	ShortTenants  []string `protobuf:"bytes,30,rep,name=short_tenants,json=shortTenants,proto3" json:"short_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +704,13 @@ func (x *QueryResult) GetSlotFence() uint64 {
 		return x.SlotFence
 	}
 	return 0
+}
+
+func (x *QueryResult) GetShortTenants() []string {
+	if x != nil {
+		return x.ShortTenants
+	}
+	return nil
 }
 
 // CellSummary is a cell's record with the totals that other records imply.
@@ -990,7 +1016,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xb3\x05\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xda\x05\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1013,7 +1039,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"cellRecord\x12\x1a\n" +
 	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
 	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
-	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequestsB\x06\n" +
+	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x12%\n" +
+	"\rshort_tenants\x18\x1e \x01(\bH\x00R\fshortTenantsB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
@@ -1021,7 +1048,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\x83\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xa8\x05\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1039,7 +1066,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x04held\x18\r \x01(\v2\x13.umbra.ledger.QuotaR\x04held\x12-\n" +
 	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\x12\x1d\n" +
 	"\n" +
-	"slot_fence\x18\x0f \x01(\x04R\tslotFence\"\xa3\x02\n" +
+	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12#\n" +
+	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xa3\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1155,6 +1183,7 @@ func file_shard_shardpb_query_proto_init() {
 		(*Query_Account)(nil),
 		(*Query_Requests)(nil),
 		(*Query_SlotRequests)(nil),
+		(*Query_ShortTenants)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,101 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A quota limits a tenant in the whole cluster, and a shard enforces its share.
+// A tenant's share of the default quota is even, and needs no record, until it
+// falls short. The servers then give the tenant shares of its own, and move them to where they are needed.
+const (
+	// maxListedShortfalls bounds the work of ListShortTenants.
+	maxListedShortfalls = 256
+	// shortfallLifetime is for how many milliseconds a refused request counts as waiting.
+	shortfallLifetime = 10_000
+)
+
+// shortfallIndex holds the last shortfall of each tenant that has had one.
+type shortfallIndex = btree.Map[string, shortfall]
+
+type shortfall struct {
+	time int64
+	// storageBytes is the size of a refused artifact, or 0.
+	storageBytes int64
+}
+
+// AddQuotaDefaults returns the cluster-wide limits that apply under policy to a tenant that has the quota own, which may be nil.
+func AddQuotaDefaults(own *ledgerpb.Quota, policy *ledgerpb.Policy) *ledgerpb.Quota {
+	shared := policy.DefaultQuota
+	return &ledgerpb.Quota{
+		Tenant:        own.GetTenant(),
+		RunningPower:  cmp.Or(own.GetRunningPower(), shared.GetRunningPower()),
+		ReservedWork:  cmp.Or(own.GetReservedWork(), shared.GetReservedWork()),
+		CriticalPower: cmp.Or(own.GetCriticalPower(), shared.GetCriticalPower()),
+		Weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
+		LiveTasks:     cmp.Or(own.GetLiveTasks(), shared.GetLiveTasks(), DefaultLiveTasks),
+		StorageBytes:  cmp.Or(own.GetStorageBytes(), shared.GetStorageBytes(), DefaultStorageQuota),
+	}
+}
+
+// ComputeEvenShare returns one shard's part of a default limit. It is 0, for no limit, only if the limit is.
+func ComputeEvenShare(limit int64, policy *ledgerpb.Policy) int64 {
+	if policy.ShardCount <= 1 || limit == 0 {
+		return limit
+	}
+	return max(1, limit/int64(policy.ShardCount))
+}
+
+// getTotalQuota returns the limits up to which the tenant's share can grow.
+func (p *Planner) getTotalQuota(name string) *ledgerpb.Quota {
+	own := p.state.Quota(name)
+	return AddQuotaDefaults(cmp.Or(own.GetTotal(), own), p.state.Policy())
+}
+
+func (p *Planner) noteShortfall(name string, storageBytes int64) {
+	if _, isNoted := p.shortfalls.Get(name); p.state.Policy().ShardCount > 1 && (!isNoted || storageBytes > 0) {
+		p.shortfalls.Set(name, shortfall{p.state.Time(), storageBytes})
+	}
+}
+
+func (p *Planner) getRefusedStorage(name string) int64 {
+	if last, _ := p.shortfalls.Get(name); p.state.Time()-last.time < shortfallLifetime {
+		return last.storageBytes
+	}
+	return 0
+}
+
+// ListShortTenants returns tenants that this shard's share has held back, and that have no shares of their own.
+func (p *Planner) ListShortTenants() (names []string) {
+	var settled []string
+	p.shortfalls.Scan(func(name string, _ shortfall) bool {
+		if p.state.Quota(name).GetTotal() == nil {
+			names = append(names, name)
+		} else if p.getRefusedStorage(name) == 0 {
+			settled = append(settled, name)
+		}
+		return len(names)+len(settled) < maxListedShortfalls
+	})
+	for _, name := range settled {
+		p.shortfalls.Delete(name)
+	}
+	return names
+}
+
+// checkStorageQuota returns the refusal of an artifact that exceeds this shard's share, or nil.
+func (p *Planner) checkStorageQuota(name string, usedBytes, sizeBytes int64) *ledgerpb.Result {
+	total := p.getTotalQuota(name).StorageBytes
+	switch share := cmp.Or(p.state.Quota(name).GetStorageBytes(), ComputeEvenShare(total, p.state.Policy())); {
+	case usedBytes+sizeBytes <= share:
+		return nil
+	case usedBytes+sizeBytes > total:
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
+	default:
+		p.noteShortfall(name, sizeBytes)
+		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",
+			sizeBytes, usedBytes, share)
+	}
+}
