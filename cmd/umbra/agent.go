@@ -51,6 +51,7 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
 	addLogLevelFlag(command, &options.logLevel)
+	flags.BoolVar(&config.HasSessionPerCell, "session-per-cell", false, "connect each cell by itself, to load the servers as one process a cell would")
 	flags.StringVar(&options.faultSocket, "fault-socket", "", "`path` of a socket through which tests inject faults")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {

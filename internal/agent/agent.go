@@ -51,6 +51,9 @@ type Config struct {
 	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
 	ExecDriver      driver.Driver
 	ExecUnavailable string
+	// HasSessionPerCell gives each cell a connection of its own, which only costs more. It is
+	// for loading the servers as one agent process a cell would; see journal/scale-out.md.
+	HasSessionPerCell bool
 	// Injector may be nil.
 	Injector *fault.Injector
 	Logger   *slog.Logger

@@ -91,13 +91,14 @@ func (a *agent) startSessions() {
 			}
 		}
 	}
-	sessions := map[uint32]*session{}
+	var sessions []*session
+	sessionsByShard := map[uint32]*session{}
 	for _, c := range a.cells {
 		index, _ := slices.BinarySearch(platforms, c.platform)
-		s := sessions[shards[index]]
-		if s == nil {
+		s := sessionsByShard[shards[index]]
+		if s == nil || a.HasSessionPerCell {
 			s = &session{agent: a, shard: shards[index], queued: newSignal()}
-			sessions[s.shard] = s
+			sessions, sessionsByShard[s.shard] = append(sessions, s), s
 		}
 		s.cells = append(s.cells, c)
 		c.update(func(int64) { c.session = s })

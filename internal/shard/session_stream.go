@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -10,8 +11,14 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// responseBytes is the size at which a response to an agent is split.
-const responseBytes = 2 << 20
+const (
+	// responseBytes is the size at which a response to an agent is split.
+	responseBytes = 2 << 20
+	// After a response, the next waits delayPerUpdate for each update but the first. A busy
+	// agent of many cells so gets few large responses, and one of a single cell never waits.
+	delayPerUpdate   = 250 * time.Microsecond
+	maxResponseDelay = 8 * time.Millisecond
+)
 
 // SessionStream is an agent's stream. Recv must return once ServeSession has.
 type SessionStream interface {
@@ -93,9 +100,11 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 	for {
 		select {
 		case response := <-sink.responses:
+			updateCount := len(response.Updates)
 			if err := sendInParts(stream, response); err != nil {
 				return err
 			}
+			time.Sleep(min(time.Duration(updateCount-1)*delayPerUpdate, maxResponseDelay))
 		case <-sink.closed:
 			return ErrNotLeader
 		case <-r.stopped:
