@@ -15,6 +15,7 @@ plugins:
       - umbra.v1.SubmitTasksResponse
       - umbra.v1.SubmitTaskResponse
       - umbra.v1.WatchTasksResponse
+      - umbra.v1.SenseRequest
       - umbra.agent.SessionRequest
       - umbra.agent.SessionResponse
       - umbra.shard.ForwardRequest

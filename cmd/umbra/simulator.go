@@ -34,6 +34,7 @@ func newSimulatorCommand() *cobra.Command {
 	flags.StringVar(&options.listenAddress, "listen", "127.0.0.1:7445", "`address` for agents' sensors and operators")
 	flags.StringVar(&options.backplaneListenAddress, "backplane-listen", "127.0.0.1:7446", "`address` of the backplane proxy")
 	flags.StringVar(&options.config.BackplaneAddress, "backplane-advertise", "", "`address` at which agents reach the proxy (default: --backplane-listen)")
+	flags.BoolVar(&options.config.HasDirectTransfers, "direct-transfers", false, "let cells bypass the proxy, which then neither caps nor meters their transfers")
 	flags.Var(newDurationValue(&options.config.Validity), "validity", "how long a publication holds")
 	flags.StringVar(&options.fleetLine, "fleet", "", "a scenario's fleet line, as `JSON`, in place of the other fleet flags")
 	applyOrbitFlags := addFleetFlags(command, &options.config.Fleet)

@@ -150,7 +150,7 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 	s.mutex.Unlock()
 	s.queued.notify()
 	for stream.Send(request) == nil {
-		delayNextBatch(len(request.JobEvents))
+		delayNextBatch(len(request.JobEvents), maxSensorBatchDelay)
 		select {
 		case <-s.queued:
 			request = s.takeRequest()

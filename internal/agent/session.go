@@ -215,7 +215,7 @@ func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_
 			return
 		}
 		s.sentAt.Store(s.agent.getTime())
-		delayNextBatch(len(request.Reports))
+		delayNextBatch(len(request.Reports), maxBatchDelay)
 		select {
 		case <-s.queued:
 		case <-ctx.Done():

@@ -6,15 +6,19 @@ import (
 	"time"
 )
 
-// maxBatchDelay is small against the padding of a reservation.
-const maxBatchDelay = 8 * time.Millisecond
+const (
+	// maxBatchDelay is small against the padding of a reservation.
+	maxBatchDelay = 8 * time.Millisecond
+	// maxSensorBatchDelay can be longer, since no decision waits for a job event or a draw.
+	maxSensorBatchDelay = 32 * time.Millisecond
+)
 
 // delayNextBatch follows a batch of itemCount items. Waking a thread or writing
 // to a socket costs more than a job without data, so a busy process handles few,
 // large batches. A lone item causes no delay, and neither does a full batch.
-func delayNextBatch(itemCount int) {
+func delayNextBatch(itemCount int, maxDelay time.Duration) {
 	if itemCount < maxBatchLength {
-		time.Sleep(min(maxBatchDelay, time.Duration(itemCount-1)*time.Millisecond))
+		time.Sleep(min(maxDelay, time.Duration(itemCount-1)*time.Millisecond))
 	}
 }
 
@@ -87,7 +91,7 @@ func (a *agent) runTimers() {
 			c.update(func(int64) {})
 		}
 		if len(due) > 0 {
-			delayNextBatch(len(due))
+			delayNextBatch(len(due), maxBatchDelay)
 			continue
 		}
 		timer.Reset(time.Duration(delay) * time.Millisecond)

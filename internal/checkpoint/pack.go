@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,6 +20,7 @@ const (
 	packTrailerSize = 4 + digestSize + len(packMagic)
 	// A pack is sealed at this size, while the next one is being written.
 	targetPackBytes = 32 << 20
+	writebackBytes  = 4 << 20
 )
 
 // pack is a file of concatenated chunks:
@@ -73,7 +76,11 @@ func (p *pack) appendChunks(chunks []chunk, data []byte) (offset int64, err erro
 	}
 	p.chunks = append(p.chunks, chunks...)
 	p.dataBytes += int64(len(data))
-	return offset, nil
+	// The disk works while the pack fills, so that sealing it has little left to wait for.
+	if end := p.dataBytes / writebackBytes * writebackBytes; end > offset {
+		err = os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(p.file.Fd()), 0, end, unix.SYNC_FILE_RANGE_WRITE))
+	}
+	return offset, err
 }
 
 // seal appends the index, verifies the whole file from the disk and gives it

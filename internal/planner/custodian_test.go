@@ -518,3 +518,16 @@ func TestJobWhoseFirstCopyIsUnaffordableGetsNoPeriodicCheckpoint(t *testing.T) {
 		d.execute(&pb.Command{Kind: &pb.Command_Cancel{Cancel: &pb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}}}, pb.Refusal_REFUSAL_NONE)
 	}
 }
+
+func TestTenantCannotCreateUnlimitedEmptyArtifacts(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	create := func(index int, expected pb.Refusal) {
+		d.execute(&pb.Command{Kind: &pb.Command_Artifact{Artifact: &pb.ArtifactCommand{
+			Tenant: "tenant", Name: fmt.Sprint(index), Kind: &pb.ArtifactCommand_Create{Create: &pb.CreateArtifact{Digest: "a"}},
+		}}}, expected)
+	}
+	for index := range planner.MaxArtifactCount {
+		create(index, pb.Refusal_REFUSAL_NONE)
+	}
+	create(-1, pb.Refusal_REFUSAL_WRONG_STATE)
+}

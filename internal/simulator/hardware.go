@@ -53,6 +53,9 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 		}
 	}()
 	response := &umbrav1.SenseResponse{BackplaneAddress: s.config.BackplaneAddress, BackplaneKey: session.backplaneKey}
+	if s.config.HasDirectTransfers {
+		response = &umbrav1.SenseResponse{}
+	}
 	for ; ; response = (&umbrav1.SenseResponse{}) {
 		var err error
 		select {

@@ -107,18 +107,21 @@ func (s *Simulator) meterCell(cell *cell) (powerMilliwatts, heatMilliwatts int64
 	return safetyPower + cell.jobPowerMilliwatts, safetyHeat + cell.jobHeatMilliwatts + cell.transferHeatMilliwatts
 }
 
-func (s *Simulator) newSample(cell *cell, now time.Time) *umbrav1.MeterSample {
+// recordSample passes the cell's present state to the observers.
+func (s *Simulator) recordSample(cell *cell, now time.Time) {
+	s.broadcast(func(o *observer) { s.addSample(o, cell, now) })
+}
+
+func (s *Simulator) addSample(o *observer, cell *cell, now time.Time) {
 	powerMilliwatts, heatMilliwatts := s.meterCell(cell)
-	return &umbrav1.MeterSample{
+	isExcess := powerMilliwatts > cell.limits.PowerMilliwatts || heatMilliwatts > cell.limits.HeatMilliwatts
+	if !o.needsSample(cell, isExcess) {
+		return
+	}
+	response := o.getResponse(1)
+	response.Samples = append(response.Samples, &umbrav1.MeterSample{
 		TimeUnixNanos: now.UnixNano(), Cell: cell.name, Attached: cell.session != nil,
 		PowerLimitMilliwatts: cell.limits.PowerMilliwatts, HeatLimitMilliwatts: cell.limits.HeatMilliwatts,
 		PowerMilliwatts: powerMilliwatts, HeatMilliwatts: heatMilliwatts, TransferHeatMilliwatts: cell.transferHeatMilliwatts,
-	}
-}
-
-func (s *Simulator) recordSample(cell *cell, now time.Time) {
-	if len(s.observers) > 0 {
-		sample := s.newSample(cell, now)
-		s.broadcast(func(o *observer) { o.addSample(cell, sample) })
-	}
+	})
 }

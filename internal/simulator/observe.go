@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 const (
@@ -22,8 +23,8 @@ const (
 // observer is the queue of one Observe stream. Simulator.mutex guards it.
 type observer struct {
 	request *umbrav1.ObserveRequest
-	// lastSamples holds the last sample sent of each cell.
-	lastSamples map[*cell]*umbrav1.MeterSample
+	// lastStates describes the last sample sent of each cell, if the observer asks only for excesses.
+	lastStates map[*cell]sampledState
 
 	responses      []*umbrav1.ObserveResponse
 	lastEntryCount int
@@ -41,19 +42,22 @@ func (o *observer) getResponse(entryCount int) *umbrav1.ObserveResponse {
 	return o.responses[len(o.responses)-1]
 }
 
-func (o *observer) addSample(cell *cell, sample *umbrav1.MeterSample) {
-	last := o.lastSamples[cell]
-	if o.request.OnlyExcesses && last != nil && !exceedsLimits(last) && !exceedsLimits(sample) &&
-		last.PowerLimitMilliwatts == sample.PowerLimitMilliwatts && last.HeatLimitMilliwatts == sample.HeatLimitMilliwatts {
-		return
+// needsSample reports whether the observer gets a sample of the cell's present state, and if so counts it as sent.
+func (o *observer) needsSample(cell *cell, isExcess bool) bool {
+	if !o.request.OnlyExcesses {
+		return true
 	}
-	o.lastSamples[cell] = sample
-	response := o.getResponse(1)
-	response.Samples = append(response.Samples, sample)
+	state := sampledState{cell.limits, isExcess}
+	if last, exists := o.lastStates[cell]; exists && last == state && !isExcess {
+		return false
+	}
+	o.lastStates[cell] = state
+	return true
 }
 
-func exceedsLimits(sample *umbrav1.MeterSample) bool {
-	return sample.PowerMilliwatts > sample.PowerLimitMilliwatts || sample.HeatMilliwatts > sample.HeatLimitMilliwatts
+type sampledState struct {
+	limits   scenario.Limits
+	isExcess bool
 }
 
 func (o *observer) addJobEvent(event *umbrav1.JobEvent) {
@@ -87,9 +91,9 @@ func (s *Simulator) broadcast(add func(*observer)) {
 func (s *Simulator) addObserver(request *umbrav1.ObserveRequest) *observer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added, now := &observer{request: request, lastSamples: map[*cell]*umbrav1.MeterSample{}, queued: newSignal()}, time.Now()
+	added, now := &observer{request: request, lastStates: map[*cell]sampledState{}, queued: newSignal()}, time.Now()
 	for cellIndex := range s.cells {
-		added.addSample(&s.cells[cellIndex], s.newSample(&s.cells[cellIndex], now))
+		s.addSample(added, &s.cells[cellIndex], now)
 	}
 	s.observers[added] = struct{}{}
 	return added

@@ -3,18 +3,20 @@ package simulator
 import (
 	"slices"
 	"testing"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 func newTestObserver(request *umbrav1.ObserveRequest) *observer {
-	return &observer{request: request, lastSamples: map[*cell]*umbrav1.MeterSample{}, queued: newSignal()}
+	return &observer{request: request, lastStates: map[*cell]sampledState{}, queued: newSignal()}
 }
 
 func TestThinnedStreamKeepsEveryExcessAndItsEnd(t *testing.T) {
 	observer, sampled := newTestObserver(&umbrav1.ObserveRequest{OnlyExcesses: true, JobEventTenant: "a"}), &cell{}
 	for index, loadAndLimit := range [][2]int64{{1, 10}, {2, 10}, {11, 10}, {3, 10}, {4, 10}, {4, 5}} {
-		observer.addSample(sampled, &umbrav1.MeterSample{TimeUnixNanos: int64(index), HeatMilliwatts: loadAndLimit[0], HeatLimitMilliwatts: loadAndLimit[1]})
+		sampled.jobHeatMilliwatts, sampled.limits.HeatMilliwatts = loadAndLimit[0], loadAndLimit[1]
+		new(Simulator).addSample(observer, sampled, time.Unix(0, int64(index)))
 	}
 	observer.addJobEvent(&umbrav1.JobEvent{Tenant: "a"})
 	observer.addJobEvent(&umbrav1.JobEvent{Tenant: "b"})

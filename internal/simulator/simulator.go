@@ -37,6 +37,10 @@ type Config struct {
 	Validity time.Duration
 	// BackplaneAddress is where agents reach the listener that is passed to Run.
 	BackplaneAddress string
+	// HasDirectTransfers has cells connect to each other, as on real hardware. It is off because
+	// their bytes and heat then go unmetered. Turn it on across machines, where the proxy's one
+	// link would carry the whole fleet's transfers (journal/evacuation.md).
+	HasDirectTransfers bool
 	// AuthorizeCell and AuthorizeOperator return a gRPC status error unless the
 	// caller may act for the cell, or as an operator.
 	AuthorizeCell     func(ctx context.Context, cell string) error

@@ -16,7 +16,12 @@ const (
 	handoffBudget = 200
 	// Up to maxAdmittedMoves transfer at once. The send limiter serves them in order,
 	// so the later ones only use the link while an earlier one's receiver cannot.
+	// A small move waits longer for disks than for the link, so more are admitted
+	// while their data takes less than admittedLinkTime.
 	maxAdmittedMoves = 16
+	admittedLinkTime = 600
+	// Captures that share the disk equally all end late, and the link idles until then.
+	maxConcurrentCaptures = 4
 	// A pre-copy ages while it waits. So beyond minAdmittedMoves, a job must
 	// rewrite at most 1/staleShareDivisor of its state before its turn.
 	minAdmittedMoves  = 3
@@ -119,7 +124,7 @@ func (c *Cell) admitMoves() {
 		case !m.isAdmitted:
 			queued = append(queued, j)
 		case j.operation != nil && j.retry.failureCount == 0:
-			link.addMove(m)
+			link.addMove(j)
 		}
 	}
 	slices.SortStableFunc(queued, func(a, b *job) int { return cmp.Compare(a.move.attempt, b.move.attempt) })
@@ -127,12 +132,12 @@ func (c *Cell) admitMoves() {
 		m := j.move
 		if !ledger.NeedsObject(j.task.Spec) {
 			c.admitMove(j, false)
-		} else if link.moveCount < maxAdmittedMoves && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
+		} else if !c.isFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
 			m.unsentBytes = c.estimateUnsentBytes(j)
 			// A pre-copy is wasted on a job that rewrites its state about as fast as the link carries it.
 			if isPrecopy := 2*c.estimateRewrite(j, m.unsentBytes) <= m.unsentBytes; c.hasRoom(link, j, isPrecopy) {
 				c.admitMove(j, isPrecopy)
-				link.addMove(m)
+				link.addMove(j)
 			}
 		}
 	}
@@ -140,17 +145,25 @@ func (c *Cell) admitMoves() {
 
 // linkUsage sums the moves that are capturing or sending.
 type linkUsage struct {
-	moveCount, pausedCount   int
-	unsentBytes, pausedBytes int64
+	moveCount, pausedCount, captureCount int
+	unsentBytes, pausedBytes             int64
 }
 
-func (u *linkUsage) addMove(m *move) {
+func (u *linkUsage) addMove(j *job) {
+	m := j.move
+	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && !m.isPaused {
+		u.captureCount++
+	}
 	u.moveCount++
 	u.unsentBytes += m.unsentBytes
 	if m.isPaused {
 		u.pausedCount++
 		u.pausedBytes += m.unsentBytes
 	}
+}
+
+func (c *Cell) isFull(link linkUsage) bool {
+	return link.captureCount >= maxConcurrentCaptures || link.moveCount >= maxAdmittedMoves && link.unsentBytes >= c.countLinkBytes(admittedLinkTime)
 }
 
 // hasRoom reports whether the job would lose little by waiting on the link rather than in the queue.

@@ -162,8 +162,24 @@ func TestPrecopiesThatWouldAgeOnLinkStayQueued(t *testing.T) {
 			task.CheckpointInterval, task.Move = interval, newMove(id+1)
 			tasks = append(tasks, task)
 		}
-		if h.apply(&agentpb.ScheduleUpdate{Tasks: tasks}); len(h.operations) != expected {
+		if h.apply(&agentpb.ScheduleUpdate{Tasks: tasks}); len(h.operations) != min(expected, 4) {
+			t.Errorf("simultaneous captures with an interval of %d ms = %d, expected %d", interval, len(h.operations), min(expected, 4))
+		}
+		for h.findOperation(core.OperationCapture) != nil {
+			h.capture(core.PurposePrecopy)
+		}
+		if len(h.operations) != expected {
 			t.Errorf("pre-copies with an interval of %d ms = %d, expected %d", interval, len(h.operations), expected)
 		}
+	}
+}
+
+func TestLargePrecopyIsCapturedInPartsWithSequencesOfTheirOwn(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.startJob(1, hour)
+	task.Spec.StateBytes, task.CheckpointInterval, task.Move = 20e9, hour, newMove(7)
+	h.put(task)
+	if capture := h.findOperation(core.OperationCapture); capture.PartCount != 16 || capture.Content.Sequence != 16 || !slices.Equal(capture.Cells, task.Move.Chain) {
+		t.Errorf("capture = %+v, expected 16 parts up to sequence 16 along %v", capture, task.Move.Chain)
 	}
 }
