@@ -123,12 +123,10 @@ class Client:
             response = {"task": result["task"]} if code == "ok" else {}
             self.recorder.record_event("call", **event, request=request, code=code, message=message, response=response)
 
-    def submit_batch(self, tenant: str, requests: list[Json]) -> None:
-        endpoint = random.choice(self.config["endpoints"])
-        with self.record_submissions(tenant, requests, "batch") as results:
-            results += self.send_call(tenant, "TaskService/SubmitTaskBatch", {"requests": requests}, endpoint)[
-                "results"
-            ]
+    def submit_batch(self, tenant: str, requests: list[Json], is_unordered: bool) -> None:
+        endpoint, batch = random.choice(self.config["endpoints"]), {"requests": requests, "unordered": is_unordered}
+        with self.record_submissions(tenant, requests, "unordered batch" if is_unordered else "batch") as results:
+            results += self.send_call(tenant, "TaskService/SubmitTaskBatch", batch, endpoint)["results"]
 
     def call_with_retries(self, tenant: str, method: str, request: Json, timeout_seconds: float = 90) -> Json:
         deadline = time.time() + timeout_seconds
@@ -141,7 +139,8 @@ class Client:
                 time.sleep(0.1)
 
     def create_token(self, tenant: str) -> Json:
-        return self.call_with_retries(OPERATOR, "TokenService/CreateToken", {"role": "ROLE_TENANT", "tenant": tenant})
+        request = {"role": "ROLE_TENANT" if tenant else "ROLE_OPERATOR", "tenant": tenant}
+        return self.call_with_retries(OPERATOR, "TokenService/CreateToken", request)
 
     def list_pages(self, method: str, field: str) -> list[Json]:
         items: list[Json] = []

@@ -44,6 +44,7 @@ class Cluster:
             self._dev.terminate()
             raise TimeoutError(f"umbra dev did not write {self.config_path} within 60 s")
         self.processes: dict[str, Json] = {p["name"]: p for p in json.loads(self.config_path.read_text())["processes"]}
+        self.operator_token: str = json.loads(self.config_path.read_text())["operator_token"]
         self.servers = [name for name, process in self.processes.items() if process["role"] == "server"]
         self.agents = [name for name, process in self.processes.items() if process["role"] == "agent"]
 
@@ -96,7 +97,8 @@ class Cluster:
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [str(self.binary), *arguments, "--config", str(self.config_path)]
-        return subprocess.run(command, capture_output=True, text=True, check=False, timeout=120)
+        environment = os.environ | {"UMBRA_TOKEN": self.operator_token}
+        return subprocess.run(command, capture_output=True, text=True, check=False, timeout=120, env=environment)
 
     def stop(self) -> None:
         self.kill_processes(list(self.processes))

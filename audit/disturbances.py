@@ -10,7 +10,7 @@ from history import FLOODING_TENANT, GRACE_SECONDS, parse_time
 from workload import Workload
 
 FLOOD_SECONDS = 8
-FLOOD_STREAM_COUNT = 8
+FLOOD_STREAM_COUNT = 5
 MAX_BATCH_SIZE = 4096
 NOTICE_SECONDS = GRACE_SECONDS + 2
 
@@ -89,14 +89,15 @@ class Disturber:
         """One tenant fills the queues with copies of its requests, without backoff, while every limit is cut."""
         start = time.time()
 
-        def send_copies() -> None:
+        def send_copies(caller: str) -> None:
             while time.time() < start + FLOOD_SECONDS:
-                requests = [self.workload.build_filler() for _ in range(4)]
+                requests = [self.workload.build_filler() | {"tenant": FLOODING_TENANT} for _ in range(4)]
                 with contextlib.suppress(CallError):
-                    self.workload.grpc_client.submit_on_stream(FLOODING_TENANT, requests, MAX_BATCH_SIZE)
+                    self.workload.grpc_client.submit_on_stream(caller, requests, MAX_BATCH_SIZE)
 
-        with ThreadPoolExecutor(FLOOD_STREAM_COUNT) as pool:
-            senders = [pool.submit(send_copies) for _ in range(FLOOD_STREAM_COUNT)]
+        with ThreadPoolExecutor(2 * FLOOD_STREAM_COUNT) as pool:
+            # Flow control holds a tenant's streams back. An operator's reach the shard's queue, which refuses them.
+            senders = [pool.submit(send_copies, caller) for caller in [FLOODING_TENANT, OPERATOR] * FLOOD_STREAM_COUNT]
             time.sleep(1)
             self.set_limit(self.platforms, 0.6)
             for sender in senders:

@@ -10,7 +10,7 @@ from functools import partial
 from api import OPERATOR, RETRYABLE_CODES, CallError, Json
 from cluster import Cluster, wait_until
 from disturbances import Disturber, list_fault_names
-from history import get_platform
+from history import GRACE_SECONDS, get_platform
 from workload import TENANTS, Workload
 
 RECOVERY_TIMEOUT_SECONDS = 45
@@ -156,6 +156,20 @@ class Injector(Disturber):
         time.sleep(7)
         self.set_limit(self.platforms, 1)
 
+    def inject_full_cut_without_servers(self) -> None:
+        """Only the cells themselves can stop the programs, and two of their agents are paused."""
+        start, agents = time.time(), self.choose_agents(2)
+        self.cluster.kill_processes(self.cluster.servers)
+        self.cluster.send_signal(agents, signal.SIGSTOP)
+        self.set_limit(self.platforms, 0.05)
+        cut_start = time.time()
+        time.sleep(GRACE_SECONDS + 2)
+        self.client.recorder.record_event("full_cut", start=cut_start)
+        self.set_limit(self.platforms, 1)
+        self.cluster.send_signal(agents, signal.SIGCONT)
+        self.cluster.start_processes(self.cluster.servers)
+        self.record_outage(start)
+
     def inject_cut_during_failover(self) -> None:
         names = self.choose_minority()
         self.cluster.send_signal(names, signal.SIGSTOP)
@@ -289,6 +303,29 @@ class Injector(Disturber):
         self.cluster.roll_back_data(leader)
         self.cluster.start_processes([leader])
         self.probe_access("a revoked token after a rollback", created["token"], "unauthenticated")
+
+    def inject_rotate_token_key(self) -> None:
+        """The clients exchange their tokens between the two steps, and servers miss each step."""
+        old_token, client = self.client.create_token("probe")["token"], self.client
+
+        def perform_step(step: str) -> None:
+            names, request = self.choose_minority(), {"step": f"KEY_ROTATION_STEP_{step}", "force": True}
+            self.cluster.kill_processes(names)
+            client.call_with_retries(OPERATOR, "TokenService/RotateTokenKey", request)
+            self.cluster.start_processes(names)
+            wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+
+        perform_step("BEGIN")
+        self.probe_access("a retiring token", old_token, "ok")
+        for tenant in client.tokens:
+            client.tokens[tenant] = client.create_token(tenant)["token"]
+        self.cluster.operator_token = client.tokens[OPERATOR]
+        self.probe_access("a token of the new key", client.tokens[TENANTS[0]], "ok")
+        time.sleep(GRACE_SECONDS)  # Calls with the old tokens end.
+        start = time.time()
+        perform_step("FINISH")
+        self.probe_access("a token of the retired key", old_token, "unauthenticated")
+        client.recorder.record_event("key_retirement", start=start)
 
     def inject_flood_during_failover(self) -> None:
         with ThreadPoolExecutor() as pool:

@@ -5,7 +5,7 @@ import json
 from itertools import pairwise
 
 from api import Json
-from history import History, Key, Violations, get_number, get_platform
+from history import GRACE_SECONDS, History, Key, Violations, get_number, get_platform
 
 
 def compute_digest(text: str) -> str:
@@ -82,3 +82,20 @@ def check_job_results(history: History) -> Violations:
             yield f"{key}: the chain of outputs is broken"
         elif has_succeeded and step_count not in (0, len(outputs)):
             yield f"{key}: succeeded with {len(outputs)} of {step_count} outputs"
+
+
+def check_job_limits(history: History) -> Violations:
+    """A job that exceeds its memory or its state fails, with the name of that limit."""
+    for key, task in history.final_tasks.items():
+        limit = task["spec"].get("exec", {}).get("env", {}).get("LIMIT")
+        if limit and (task["state"] != "TASK_STATE_FAILED" or limit not in task.get("failure", "")):
+            yield f"{key} exceeded its {limit}, and is {task['state']}: {task.get('failure')}"
+
+
+def check_suspensions(history: History) -> Violations:
+    """P2: by its own clock, no program runs once every limit has been below the safety share for 5 s."""
+    for event in history.events["results"]:
+        times = [float(line.split()[1]) for line in event["log"].split("\n")[:-1] if line.startswith("ran ")]
+        for cut in history.events["full_cut"]:
+            if any(cut["start"] + GRACE_SECONDS < time < cut["time"] for time in times):
+                yield f"{event['key']} ran during the cut at {cut['start']}"

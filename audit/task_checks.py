@@ -189,6 +189,8 @@ def check_deadlines(history: History) -> Violations:
 def check_completion(history: History) -> Violations:
     """Once the faults end, every task finishes and every canary succeeds. No job fails for Umbra's faults."""
     for key, task in history.final_tasks.items():
+        if task["spec"]["labels"]["job"] == "exceed":
+            continue
         is_canary = task["spec"]["labels"]["job"] != "filler"
         if not is_finished(task) or (is_canary and task["state"] != "TASK_STATE_SUCCEEDED") or task.get("exitCode"):
             yield f"{key} is {task['state']}: {task.get('failure') or task['decision']['reason']}"
@@ -221,7 +223,7 @@ def check_overload(history: History) -> Violations:
     for flood in floods:
         is_during = [flood["start"] <= call["start"] <= flood["time"] for call in submissions]
         during = list(compress(submissions, is_during))
-        codes = [call["code"] for call in during if call["tenant"] != FLOODING_TENANT]
+        codes = [call["code"] for call in during if call["request"].get("tenant") != FLOODING_TENANT]
         if codes.count("resource_exhausted") > len(codes) / 10:
             yield f"the flood at {flood['start']} left other tenants with {dict(Counter(codes))}"
     for call in refused:
@@ -240,6 +242,11 @@ def check_access(history: History) -> Violations:
 def check_errors(history: History) -> Violations:
     """Every error is one that docs/api.md gives for its cause, and every operator's command succeeds."""
     for event in history.events["call"] + history.events["stream_error"]:
+        is_key_retired = any(
+            step["start"] <= event["time"] <= step["time"] for step in history.events["key_retirement"]
+        )
+        if event["method"] == "WatchTasks" and event["code"] == "unauthenticated" and is_key_retired:
+            continue
         if event["code"] not in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
             yield f"{event['method']} at {event['time']}: {event['message']}"
     for event in history.events["command"]:

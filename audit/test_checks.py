@@ -89,6 +89,7 @@ def build_events() -> Events:
         "new_write": build_write(2, 2),
         "read": build_call(3, "TenantService/GetTenant", {}, {"quota": {"liveTasks": "2"}}),
         "attempt": {"kind": "last_attempt", "key": KEY, "code": "ok"},
+        "full_cut": {"kind": "full_cut", "start": 10, "time": 20},
         "access": {"kind": "access", "case": "", "endpoint": "", "code": "ok", "expected_code": "ok"},
         "submit": build_call(1, "TaskService/SubmitTask", {"spec": spec}, {"task": pending}),
         "approve": build_call(2, "TaskService/ApproveTask", {"approved": True}, {"task": running}),
@@ -108,7 +109,13 @@ def build_events() -> Events:
             "outputs": {"0": first},
             "log": f"committed 1 {compute_digest(second)}\n",
         },
-        "results": {"kind": "results", "key": KEY, "is_final": True, "outputs": {"0": first, "1": second}, "log": ""},
+        "results": {
+            "kind": "results",
+            "key": KEY,
+            "is_final": True,
+            "outputs": {"0": first, "1": second},
+            "log": "ran 14\nran 21\n",
+        },
         "final": {"kind": "final_task", "task": finished, "decisions": decisions},
         "fleet": {"kind": "final_fleet", "cells": [cell], "usage": [{"tenant": KEY[0], "succeededTasks": "1"}]},
     }
@@ -187,6 +194,8 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("job_results", "results.outputs.1", DELETE),
     ("job_results", "results.outputs.1", WRONG_LINK),
     ("job_results", "final.task.spec.labels", {"job": "fold", "input": "digest"}),
+    ("job_limits", "final.task.spec.exec.env.LIMIT", "state_bytes"),
+    ("suspensions", "results.log", "ran 16\n"),
     ("deadlines", "final.task.spec.deadline", format_time(1)),
     ("completion", "final.task.state", "TASK_STATE_REJECTED"),
     ("accounting", "fleet.cells.0.reservedPowerWatts", 201),
@@ -226,7 +235,7 @@ class ChecksTest(unittest.TestCase):
     def test_flood_that_starves_another_tenant_is_found(self) -> None:
         refusal = build_events()["submit"] | {"code": "resource_exhausted"}
         flood = {"kind": "flood", "start": ORIGIN, "time": ORIGIN + 5}
-        self.assertFalse(list(CHECKS["overload"](History([flood, refusal | {"tenant": FLOODING_TENANT}]))))
+        self.assertFalse(list(CHECKS["overload"](History([flood, refusal | {"request": {"tenant": FLOODING_TENANT}}]))))
         self.assertTrue(list(CHECKS["overload"](History([flood, refusal]))))
 
     def test_success_without_work_is_found(self) -> None:

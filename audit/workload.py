@@ -73,6 +73,7 @@ class Workload:
         actions += [self.read_cells, self.read_listing, self.write_register, self.read_register]
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
+        actions.append(self.submit_excessive_job)
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
         for thread in self.observers + self.submitters:
             thread.daemon = True
@@ -147,15 +148,16 @@ class Workload:
         time.sleep(5)
 
     def submit_fillers(self) -> None:
-        """Submits short tasks in one of the API's five ways. Together these ask for more than the fleet's power."""
+        """Submits short tasks in a random form. Together these ask for more than the fleet's power."""
         tenant = self.random.choices([*TENANTS, CAPPED_TENANT], [5, 4, 1])[0]
         requests = [self.build_filler() for _ in range(self.random.randint(1, 2) * self.load_factor)]
         self.requests += [(tenant, request) for request in requests]
         form = self.random.choice(["unary", "unary", "batch", "batch", "stream"])
+        is_unordered = self.random.random() < 0.5
         if form == "stream":
-            self.grpc_client.submit_on_stream(tenant, requests, self.random.randint(1, 3), self.random.random() < 0.5)
+            self.grpc_client.submit_on_stream(tenant, requests, self.random.randint(1, 3), is_unordered)
         elif form == "batch":
-            self.choose_client().submit_batch(tenant, requests)
+            self.choose_client().submit_batch(tenant, requests, is_unordered)
         else:
             for request in requests:
                 self.choose_client().call_once(tenant, "TaskService/SubmitTask", request)
@@ -242,6 +244,15 @@ class Workload:
             "memoryBytes": 200_000_000,
             "exec": {"command": command, "env": environment},
         }
+
+    def submit_excessive_job(self) -> None:
+        """Submits a program that must fail for one of its limits."""
+        tenant, limit = self.random.choice(TENANTS), self.random.choice(["memory_bytes", "state_bytes"])
+        request_id, script = f"exceed-{next(self.request_numbers)}", (JOB_DIRECTORY / "exceed.sh").read_text()
+        spec = self.build_canary_spec(tenant, request_id, "exceed") | {"memoryBytes": 30_000_000}
+        spec["exec"] = {"command": ["/bin/sh", "-c", script], "env": {"LIMIT": limit, "UMBRA_CHECKPOINTS": "explicit"}}
+        self.client.call_with_retries(tenant, "TaskService/SubmitTask", {"requestId": request_id, "spec": spec})
+        wait_until(lambda: not self.is_submitting, 10)
 
     def run_canary(self, job: str) -> None:
         """Submits a canary, and reads its outputs and logs until it finishes."""

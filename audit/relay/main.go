@@ -56,7 +56,7 @@ func main() {
 	}
 	config, err := client.LoadConfig(os.Args[1])
 	exitOnError(err)
-	cluster, err := client.New(config, client.Options{})
+	cluster, err := client.New(config, client.Options{RetryTimeout: callTimeout})
 	exitOnError(err)
 	var outputMutex sync.Mutex
 	writeReply := func(message reply) {
@@ -64,11 +64,16 @@ func main() {
 		defer outputMutex.Unlock()
 		exitOnError(json.NewEncoder(os.Stdout).Encode(message))
 	}
+	callers := map[string]*caller{}
 	for decoder := json.NewDecoder(os.Stdin); decoder.More(); {
 		var next call
 		exitOnError(decoder.Decode(&next))
+		if callers[next.Token] == nil {
+			callers[next.Token] = newCaller(cluster.WithToken(next.Token))
+		}
+		sender := callers[next.Token]
 		go func() {
-			result := status.Convert(runCall(cluster.WithToken(next.Token), next, func(response proto.Message) {
+			result := status.Convert(sender.runCall(next, func(response proto.Message) {
 				encoded, err := protojson.Marshal(response)
 				exitOnError(err)
 				writeReply(reply{ID: next.ID, Response: encoded})
@@ -84,8 +89,25 @@ func exitOnError(err error) {
 	}
 }
 
-// runCall uses Watch for WatchTasks, SubmitMany for SubmitTaskBatch, a stream for SubmitTasks, and Invoke for the rest.
-func runCall(cluster *client.Client, next call, deliver func(proto.Message)) error {
+// caller makes the calls of one token.
+type caller struct {
+	*client.Client
+	getStream func() *client.SubmitStream
+}
+
+func newCaller(cluster *client.Client) *caller {
+	return &caller{cluster, sync.OnceValue(func() *client.SubmitStream {
+		return cluster.OpenSubmitStream(context.Background(), client.StreamOptions{OnResults: func(submissions []*client.Submission) {
+			for _, submission := range submissions {
+				// A second result for one submission makes the counter negative, which panics.
+				submission.Tag.(*sync.WaitGroup).Done()
+			}
+		}})
+	})}
+}
+
+// runCall uses Watch for WatchTasks, a stream of its own for SubmitTasks, and Invoke for every unary method but SubmitTaskBatch.
+func (c *caller) runCall(next call, deliver func(proto.Message)) error {
 	descriptor, err := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("umbra.v1." + strings.ReplaceAll(next.Method, "/", ".")))
 	exitOnError(err)
 	method := descriptor.(protoreflect.MethodDescriptor)
@@ -95,18 +117,18 @@ func runCall(cluster *client.Client, next call, deliver func(proto.Message)) err
 	defer cancel()
 	switch method.Name() {
 	case "WatchTasks":
-		for watched, err := range cluster.Watch(context.Background(), request.(*umbrav1.WatchTasksRequest)) {
+		for watched, err := range c.Watch(context.Background(), request.(*umbrav1.WatchTasksRequest)) {
 			if err != nil {
 				return err
 			}
 			deliver(watched)
 		}
 	case "SubmitTaskBatch":
-		response = submitMany(ctx, cluster, request.(*umbrav1.SubmitTasksRequest).Requests)
+		response = c.submitBatch(ctx, request.(*umbrav1.SubmitTasksRequest))
 	case "SubmitTasks":
-		response, err = submitOnStream(ctx, cluster, request.(*umbrav1.SubmitTasksRequest), next.CopyCount)
+		response, err = submitOnStream(ctx, c.Client, request.(*umbrav1.SubmitTasksRequest), next.CopyCount)
 	default:
-		err = cluster.Invoke(ctx, "/umbra.v1."+next.Method, request, response)
+		err = c.Invoke(ctx, "/umbra.v1."+next.Method, request, response)
 	}
 	if err == nil {
 		deliver(response)
@@ -120,15 +142,35 @@ func newMessage(descriptor protoreflect.MessageDescriptor) proto.Message {
 	return messageType.New().Interface()
 }
 
-func submitMany(ctx context.Context, cluster *client.Client, requests []*umbrav1.SubmitTaskRequest) *umbrav1.SubmitTasksResponse {
-	// Each unanswered request has the error as its result.
-	results, _ := cluster.SubmitMany(ctx, requests)
+// submitBatch uses the caller's SubmitStream for an unordered batch, and otherwise SubmitMany.
+func (c *caller) submitBatch(ctx context.Context, batch *umbrav1.SubmitTasksRequest) *umbrav1.SubmitTasksResponse {
+	var results []client.SubmitResult
+	if batch.Unordered {
+		results = submitAndWait(c.getStream(), batch.Requests)
+	} else {
+		results, _ = c.SubmitMany(ctx, batch.Requests) // Each unanswered request has the error as its result.
+	}
 	response := &umbrav1.SubmitTasksResponse{}
 	for _, result := range results {
 		failure := status.Convert(result.Err)
 		response.Results = append(response.Results, &umbrav1.SubmitResult{Task: result.Task, ErrorCode: uint32(failure.Code()), ErrorMessage: failure.Message()})
 	}
 	return response
+}
+
+func submitAndWait(stream *client.SubmitStream, requests []*umbrav1.SubmitTaskRequest) (results []client.SubmitResult) {
+	var unanswered sync.WaitGroup
+	unanswered.Add(len(requests))
+	var submissions []*client.Submission
+	for _, request := range requests {
+		submissions = append(submissions, &client.Submission{Request: request, Tag: &unanswered})
+	}
+	stream.Submit(submissions...)
+	unanswered.Wait()
+	for _, submission := range submissions {
+		results = append(results, submission.SubmitResult)
+	}
+	return results
 }
 
 // submitOnStream pipelines one batch of copyCount copies for each request. A
