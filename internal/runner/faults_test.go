@@ -47,6 +47,8 @@ type faultRun struct {
 	events                  []scenario.Event
 	// keepsInstances requires that no job is fenced and restarted.
 	keepsInstances bool
+	// keepsCanaries requires that of the canaries alone.
+	keepsCanaries bool
 	// diskBytes is passed to Options.
 	diskBytes int64
 	// isQuick selects the run without -faults.long.
@@ -66,7 +68,11 @@ func (r faultRun) play(t *testing.T) string {
 		events = append(events, newCanary(r.loadSeconds, scenario.FormatPlatformName(platformIndex)+"-c2", 2))
 	}
 	events = append(events, &scenario.End{Header: atSecond(r.loadSeconds + recoverySeconds)})
-	result, directory := runScenario(t, Options{Shape: shape, DiskBytes: r.diskBytes}, sortEvents(events))
+	options := Options{Shape: shape, DiskBytes: r.diskBytes}
+	if r.keepsCanaries {
+		options.OnRecord = func(record history.Record) { requireFirstEpoch(t, record.JobEvents) }
+	}
+	result, directory := runScenario(t, options, sortEvents(events))
 
 	if len(result.FindingCounts) > 0 || result.Unanswered > 0 {
 		t.Errorf("findings = %v and %d unanswered requests, expected none", result.FindingCounts, result.Unanswered)
@@ -80,6 +86,14 @@ func (r faultRun) play(t *testing.T) string {
 		}
 	}
 	return directory
+}
+
+func requireFirstEpoch(t *testing.T, events []history.JobEvent) {
+	for _, event := range events {
+		if event.Tenant == canaryTenant && event.Kind == history.JobStarted && event.Epoch > 1 {
+			t.Errorf("canary %s started on %s in epoch %d, expected it to keep its first instance", event.RequestID, event.Cell, event.Epoch)
+		}
+	}
 }
 
 // A fault run uses most of a core, and the promises include deadlines, which
@@ -237,7 +251,7 @@ func TestLongOutages(t *testing.T) {
 	var runs []faultRun
 	for _, shardCount := range []int{1, 3} {
 		runs = append(runs,
-			faultRun{name: fmt.Sprint("platform_link_down_for_10_minutes_on_shards_", shardCount), shardCount: shardCount, loadSeconds: 615, events: []scenario.Event{
+			faultRun{name: fmt.Sprint("platform_link_down_for_10_minutes_on_shards_", shardCount), shardCount: shardCount, loadSeconds: 615, keepsCanaries: true, events: []scenario.Event{
 				newCanary(0, "p0-c0", 100), newCanary(0, "p0-c1", 612), newFault(5, isolate, "p0", 600), newPowerStep(30, 0.3, "p0"), newPowerStep(200, 1, "p0"),
 			}},
 			faultRun{name: fmt.Sprint("quorum_down_for_1_minute_on_shards_", shardCount), shardCount: shardCount, loadSeconds: 75, keepsInstances: true, events: []scenario.Event{

@@ -8,9 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -78,13 +75,7 @@ func TestCheckerCatchesFalseTelemetry(t *testing.T) {
 	shape := devcluster.NewShape(1, 2)
 	cluster := clustertest.Start(t, shape)
 	publishFullLimit := func(cell string, incarnation uint64) {
-		if _, err := cluster.Operator.Telemetry.PublishTelemetry(t.Context(), &umbrav1.PublishTelemetryRequest{
-			Incarnation: incarnation, Sequence: 1, ValidUntil: timestamppb.New(time.Now().Add(time.Minute)),
-			Cells: []*umbrav1.CellTelemetry{{
-				Cell: cell, Platform: "p0", PowerLimitWatts: 2000, HeatLimitWatts: 1900, RatedPowerWatts: 2000, RatedHeatWatts: 1900,
-				SafetyPowerWatts: 200, SafetyHeatWatts: 200, BackplaneBitsPerSecond: 10e9,
-			}},
-		}); err != nil {
+		if _, err := cluster.Operator.Telemetry.PublishTelemetry(t.Context(), newPublication(cell, incarnation, 1, 2000, time.Minute)); err != nil {
 			t.Error(err)
 		}
 	}
@@ -93,7 +84,7 @@ func TestCheckerCatchesFalseTelemetry(t *testing.T) {
 		go func() {
 			defer close(published)
 			publishFullLimit("p0-c0", 1)
-			publishFullLimit("p0-c1", 1<<62)
+			publishFullLimit("p0-c1", falseIncarnation)
 		}()
 	})
 	result, _ := runScenario(t, Options{Shape: shape, ConfigPath: cluster.ConfigPath, OnRecord: func(record history.Record) {

@@ -3,7 +3,7 @@
 //
 //	go run ./internal/simulation/mutate [NAME...]
 //
-// Run it at the root of the repository. It exits with 1 if a mutation survives or no
+// Run it at the root of the repository, while no other test runs there. It exits with 1 if a mutation survives or no
 // longer applies, or if the tests fail without one.
 package main
 
@@ -36,11 +36,16 @@ func checkMutations(names []string) error {
 			return fmt.Errorf("names=%q includes an unknown or repeated mutation", names)
 		}
 	}
-	if failures, err := runMutatedTests(mutation{}); err != nil || len(failures) > 0 {
-		return errors.Join(err, fmt.Errorf("the tests fail without a mutation: %q", failures))
+	if err := requirePassingTests(""); err != nil {
+		return err
 	}
 	var problems []error
 	for _, m := range selected {
+		if m.processTest != "" {
+			if err := requirePassingTests(m.processTest); err != nil {
+				return err
+			}
+		}
 		failures, err := runMutatedTests(m)
 		if err == nil && len(failures) == 0 {
 			err = errors.New("no test fails")
@@ -54,6 +59,14 @@ func checkMutations(names []string) error {
 	return errors.Join(problems...)
 }
 
+func requirePassingTests(processTest string) error {
+	failures, err := runMutatedTests(mutation{processTest: processTest})
+	if len(failures) > 0 {
+		return errors.Join(err, fmt.Errorf("the tests fail without a mutation: %q", failures))
+	}
+	return err
+}
+
 // runMutatedTests returns the tests that fail under m, each with its first message.
 func runMutatedTests(m mutation) ([]string, error) {
 	directory, err := os.MkdirTemp("", "umbra-mutation-")
@@ -65,8 +78,13 @@ func runMutatedTests(m mutation) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	command := exec.Command("go", "test", "-json", "-vet=off", "-overlay", overlayPath,
-		"./internal/simulation", "./internal/consensus/...", "./internal/ledger", "./internal/planner", "./internal/agent/core")
+	arguments := []string{"./internal/simulation", "./internal/consensus/...", "./internal/ledger", "./internal/planner", "./internal/agent/core"}
+	if m.processTest != "" {
+		arguments = []string{"-count=1", "-run", m.processTest, "./internal/runner"}
+	}
+	command := exec.Command("go", append([]string{"test", "-json", "-vet=off"}, arguments...)...)
+	// Through the environment, the overlay also reaches the executable that the process tests build.
+	command.Env = append(os.Environ(), "GOFLAGS=-overlay="+overlayPath)
 	command.Stderr = os.Stderr
 	output, runErr := command.Output()
 	failures, err := parseFailures(output)
@@ -114,7 +132,8 @@ func parseFailures(output []byte) (failures []string, err error) {
 		switch _, message, isMessage := strings.Cut(event.Output, "_test.go:"); {
 		case event.Action == "build-output":
 			err = errors.Join(err, errors.New(strings.TrimSpace(event.Output)))
-		case isMessage && firstMessages[name] == "":
+		case isMessage && strings.Contains(message, "expected") && !strings.Contains(firstMessages[name], "expected"),
+			isMessage && firstMessages[name] == "":
 			_, firstMessages[name], _ = strings.Cut(strings.TrimSpace(message), " ")
 		case event.Action == "fail" && testName != "" && subtestName == "":
 			failures = append(failures, fmt.Sprintf("%s: %.150s", name, firstMessages[name]))

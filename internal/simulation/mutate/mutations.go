@@ -4,6 +4,8 @@ package main
 type mutation struct {
 	name  string
 	edits []edit
+	// processTest, if set, selects the tests of package runner to run instead of the deterministic ones.
+	processTest string
 }
 
 // edit replaces the only occurrence of old in a file under internal/.
@@ -14,41 +16,56 @@ type edit struct{ path, old, new string }
 func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return []mutation{
-		{"epoch-check", []edit{
+		{name: "epoch-check", edits: []edit{
 			{"planner/checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
 			{"planner/checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
 			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch {", " {"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
-		{"verification-before-transfer", []edit{
+		{name: "verification-before-transfer", edits: []edit{
 			{"agent/core/commit.go", "case ledger.HasData(k.content) && k.replicas == nil:", "case ledger.HasData(k.content) && k.replicas == nil && k.purpose != PurposeHandoff:"},
 			{"planner/checkpoints.go", "c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
-		{"fsync", []edit{
-			{"consensus/wal/wal.go", "err := writeAndSync(l.file, frame, l.length);", "_, err := l.file.WriteAt(frame, l.length);"},
+		{name: "fsync", edits: []edit{
+			{"consensus/wal/wal.go", "return writeAndSync(l.file, frame, l.length)", "_, writeErr := l.file.WriteAt(frame, l.length); return writeErr"},
 		}},
-		{"budget-recheck", []edit{removeBudgetRecheck}},
-		{"budget-recheck-and-shedding", []edit{
+		{name: "budget-recheck", edits: []edit{removeBudgetRecheck}},
+		{name: "budget-recheck-and-shedding", edits: []edit{
 			removeBudgetRecheck,
 			{"planner/limits.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
-		{"deadline-wake-up", []edit{
+		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "alarm: computeExpiry(task),", "alarm: Never,"},
 		}},
-		{"restart-rule", []edit{
+		{name: "restart-rule", edits: []edit{
 			{"consensus/node.go", "standing: StandingProbing,", "standing: StandingActive,"},
 		}},
-		{"catch-up-before-voting", []edit{
+		{name: "catch-up-before-voting", edits: []edit{
 			{"consensus/recovery.go", "= StandingCatchingUp, highestTerm", "= StandingActive, highestTerm"},
 		}},
-		{"vote-verification", []edit{
+		{name: "vote-verification", edits: []edit{
 			{"consensus/election.go", "winning = n.findVerifiedQuorum()", ""},
 		}},
-		{"heartbeat-commit-limit", []edit{
+		{name: "heartbeat-commit-limit", edits: []edit{
 			{"consensus/recovery.go", "if heartbeat.GetCommit() > limit {", "if heartbeat.GetCommit() > limit && false {"},
 		}},
-		{"clock-check", []edit{
+		{name: "clock-check", edits: []edit{
 			{"consensus/clock.go", "case sample.agreesWith(origin):", "case true:"},
+		}},
+		{name: "slot-fence", edits: []edit{
+			{"planner/admission.go", "command.SlotTableVersion < fence {", "command.SlotTableVersion < fence && false {"},
+		}},
+		{name: "publication-order", processTest: "Publications", edits: []edit{
+			{"ledger/invariants.go", "	return slices.Compare(\n", "	return 1 & slices.Compare(\n"},
+		}},
+		{name: "chunk-digest", processTest: "TestFaultRuns/chunks_corrupted", edits: []edit{
+			{"checkpoint/types.go", "actual != c.digest {", "actual != c.digest && false {"},
+		}},
+		{name: "cursor-expiry", processTest: "Watcher", edits: []edit{
+			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
+		}},
+		{name: "submission-gate", processTest: "Overload", edits: []edit{
+			{"server/submission_gate.go", "return share.heldCount == 0 ||", "return true ||"},
 		}},
 	}
 }
