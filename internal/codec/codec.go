@@ -19,6 +19,7 @@ func init() { encoding.RegisterCodecV2(codec{encoding.GetCodecV2(proto.Name)}) }
 type codec struct{ encoding.CodecV2 }
 
 type generatedMessage interface {
+	Reset()
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
@@ -50,6 +51,8 @@ func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 		*agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
 		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 		defer buffer.Free()
+		// Generated code merges, and a caller that retries passes the same message again.
+		value.(generatedMessage).Reset()
 		return value.(generatedMessage).UnmarshalVT(buffer.ReadOnlyData())
 	}
 	return c.CodecV2.Unmarshal(data, value)

@@ -89,3 +89,14 @@ func TestRequestWithInvalidUTF8IsRefused(t *testing.T) {
 		t.Error("Unmarshal error = nil, expected a refusal of invalid UTF-8")
 	}
 }
+
+func TestUnmarshalReplacesEarlierContent(t *testing.T) {
+	codec, response := encoding.GetCodecV2("proto"), &umbrav1.SubmitTasksResponse{Results: []*umbrav1.SubmitResult{{ErrorCode: 1}}}
+	data, err := codec.Marshal(response)
+	if err == nil {
+		err = codec.Unmarshal(data, response)
+	}
+	if err != nil || len(response.Results) != 1 {
+		t.Errorf("response = %v with error %v, expected one result", response, err)
+	}
+}

@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -45,6 +47,12 @@ func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, trans
 
 // encodeTransaction returns an encoding that shares one allocation with those of its neighbors.
 func (s *State) encodeTransaction(transaction *ledgerpb.Transaction) []byte {
+	if slices.ContainsFunc(transaction.Tasks, hasUnorderedEntries) {
+		// Only a string that is not UTF-8 fails, and the generated code accepts that.
+		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(transaction); err == nil {
+			return encoded
+		}
+	}
 	size := transaction.SizeVT()
 	if size > len(s.encodingBuffer) {
 		s.encodingBuffer = make([]byte, max(size, encodingBufferBytes))
@@ -56,4 +64,9 @@ func (s *State) encodeTransaction(transaction *ledgerpb.Transaction) []byte {
 		panic(fmt.Sprintf("encode transaction %d: %v", transaction.Sequence, err))
 	}
 	return encoded
+}
+
+// hasUnorderedEntries reports whether the generated code would encode task in map order.
+func hasUnorderedEntries(task *ledgerpb.Task) bool {
+	return len(task.Spec.GetLabels()) > 1 || len(task.Spec.GetExec().GetEnv()) > 1
 }

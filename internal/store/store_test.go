@@ -356,6 +356,7 @@ func TestSnapshotReplacesEveryRowDurably(t *testing.T) {
 		target.putTask("b", fmt.Sprint(index), pending)
 	}
 	target.waitUntilWritten()
+	target.waitForFilter(nil)
 
 	for _, damaged := range []io.Reader{
 		bytes.NewReader(stream.Bytes()[:stream.Len()-1]),
