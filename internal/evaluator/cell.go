@@ -88,10 +88,7 @@ func (r *run) deliverTask(old, task *ledgerpb.Task) {
 	if ledger.IsStarted(task) && !isSameInstance {
 		cell := r.cellsByName[task.Cell]
 		cell.accrueWork(r.now)
-		index, _ := slices.BinarySearchFunc(cell.jobs, task.Spec, func(other *job, spec *ledgerpb.Spec) int {
-			return cmp.Or(cmp.Compare(spec.Priority, other.task.Spec.Priority), cmp.Compare(other.task.Spec.Deadline, spec.Deadline))
-		})
-		cell.jobs = slices.Insert(cell.jobs, index, &job{task: task, workDone: task.Checkpoint.GetWorkDone(), readyAt: task.WorkTime})
+		cell.jobs = append(cell.jobs, &job{task: task, workDone: task.Checkpoint.GetWorkDone(), readyAt: task.WorkTime})
 		r.updateCell(cell)
 	}
 }
@@ -110,6 +107,7 @@ func (r *run) updateCell(cell *cell) {
 	})
 	limit := r.getTrueLimit(cell, r.now)
 	wakeAt := toLedgerTime(r.model.GetNextChangeTime(cell.index, r.getElapsed(), time.Second))
+	slices.SortStableFunc(cell.jobs, func(a, b *job) int { return ledger.CompareSheddingOrder(a.task, b.task) })
 	var demand timeline.Load
 	cell.draw = timeline.Load{}
 	for _, job := range cell.jobs {

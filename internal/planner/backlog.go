@@ -252,7 +252,10 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	}
 	p.scheduleRetry(now, w, old)
 	if ledger.IsStarted(old) {
-		p.retryStartedTask(now, old)
+		// If that changes nothing, the next cell with enough free load pulls the task.
+		if p.retryStartedTask(now, old); p.backlog.waiters[w.id] == w && old.Move == nil {
+			p.setTier(w, old, tierWithinShare)
+		}
 		return
 	}
 	task := copyTask(old)

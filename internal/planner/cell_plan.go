@@ -16,6 +16,9 @@ const maxRoomRounds = 3
 // maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
 const maxPostponedVersion = 16
 
+// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
+const relocationLoss = 10_000_000
+
 // cellPlan is a draft of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
 // free load. The draft resolves it in order of harm:
@@ -51,7 +54,9 @@ type holder struct {
 	slack     int64
 	// The draft may change the profile if canYield, and remove it if canLose.
 	canYield, canLose bool
-	isChanged         bool
+	// A relocatable holder loses no work with its profile, because it continues on another cell.
+	isRelocatable bool
+	isChanged     bool
 }
 
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
@@ -95,6 +100,8 @@ type force int
 const (
 	// forcePostpone only changes the profiles of started tasks that still finish in time.
 	forcePostpone force = iota
+	// forceRelocate also takes the profile from small tasks that can continue on another cell.
+	forceRelocate
 	// forceEvict also revokes reservations and takes profiles.
 	forceEvict
 )
@@ -119,7 +126,11 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 	for index := range c.holders {
 		holder := &c.holders[index]
 		holder.rank = c.planner.classifyAgainst(holder.task, c.planner.getTenant(holder.task.Tenant), applicant)
-		if holder.setPermissions(c.now, task, rank, limit); holder.canYield {
+		holder.setPermissions(c.now, task, rank, limit)
+		if limit >= forceRelocate && holder.isRunning && holder.task.Move == nil && holder.rank != classCritical && c.planner.isRelocatable(c.now, holder.task, task) {
+			holder.isRelocatable, holder.canLose, holder.canYield = true, true, true
+		}
+		if holder.canYield {
 			fixed.RemoveProfile(holder.profile)
 		}
 	}
@@ -158,7 +169,8 @@ func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
 
 // setPermissions decides what the holder gives up for a task of the class rank.
 // A started holder loses its profile only to a critical task, to a tenant within
-// its share if its own is beyond, or to a task that has run for longer.
+// its share if its own is beyond, or to a task that has run for longer. A reserved
+// window also yields to an interrupted task of at least its power.
 func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limit force) {
 	canEvict, isPeerOrLower := limit == forceEvict, h.rank <= rank || h.rank == classStandard && rank == classBatch
 	switch {
@@ -170,7 +182,8 @@ func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limi
 		isSpared := h.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
 		h.canYield = h.canLose || isPeerOrLower && !h.task.Spec.ForbidSuspension && h.slack > minRun && !isSpared
 	default:
-		h.canLose = canEvict && (h.rank < rank || task.StartedAt != 0 && h.rank != classCritical)
+		isOutranked := h.rank < rank && (task.StartedAt == 0 || rank == classCritical || h.rank == classOverShare)
+		h.canLose = canEvict && (isOutranked || task.StartedAt != 0 && h.rank != classCritical && h.task.Spec.Power <= task.Spec.Power)
 		h.canYield = h.canLose
 	}
 }
@@ -240,7 +253,7 @@ func (c *cellPlan) postponeTasks(group []*holder) {
 		}
 	}
 	for _, holder := range group {
-		if holder.isRunning && holder.canLose && c.isInOvercommit(holder) {
+		if holder.isRunning && holder.canLose && !holder.isRelocatable && c.isInOvercommit(holder) {
 			c.refitHolder(holder, 0)
 		}
 	}
@@ -269,7 +282,7 @@ func (c *cellPlan) dropTasks(group []*holder) {
 		}
 		excess := max(-step.Free().Power, -step.Free().Heat)
 		getLossPerWatt := func(h *holder) int64 {
-			return ledger.EstimateWorkDone(h.task, c.now) / min(excess, h.task.Spec.Power)
+			return c.estimateLoss(h) / min(excess, h.task.Spec.Power)
 		}
 		var victim *holder
 		for _, holder := range group {
@@ -285,6 +298,14 @@ func (c *cellPlan) dropTasks(group []*holder) {
 		}
 		c.setProfile(victim, nil)
 	}
+}
+
+// estimateLoss returns the work that a running holder loses with its profile.
+func (c *cellPlan) estimateLoss(h *holder) int64 {
+	if h.isRelocatable {
+		return relocationLoss
+	}
+	return 1 + ledger.EstimateWorkDone(h.task, c.now)
 }
 
 func compareBools(a, b bool) int {
@@ -312,8 +333,8 @@ func (c *cellPlan) restoreHolder(h *holder) {
 	c.changedCount++
 	if h.isRunning && len(h.profile) == 0 {
 		if c.refitHolder(h, 0); len(h.profile) == 0 {
-			work := 1 + ledger.EstimateWorkDone(h.task, c.now)
-			if c.droppedWork += work; h.rank != classOverShare && c.rank != classCritical || h.rank == c.rank {
+			work := c.estimateLoss(h)
+			if c.droppedWork += work; !h.isRelocatable && (h.rank != classOverShare && c.rank != classCritical || h.rank == c.rank) {
 				c.droppedPeerWork += work
 			}
 		}
@@ -348,6 +369,10 @@ func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.
 	default:
 		if replaceProfile(c.now, task, h.profile); computeRemainingWork(c.now, task) == 0 {
 			// Only padding was left, and the exit report is on its way.
+			return task
+		}
+		if len(h.profile) == 0 && c.now >= computeExpiry(task) && c.now < computeLatestStart(task) {
+			// It is too late for a deferral. The next Tick moves the task or rejects it.
 			return task
 		}
 	}

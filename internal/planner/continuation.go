@@ -13,11 +13,19 @@ const (
 	moveDelayDivisor = 8
 )
 
+// A job is relocated for a task with minRelocationRatio times its power, if it
+// has minRelocationSlack and its data crosses the backplane in maxRelocationWireTime milliseconds.
+const (
+	minRelocationRatio    = 6
+	minRelocationSlack    = 1_000
+	maxRelocationWireTime = 100
+)
+
 // retryStartedTask tries to cover a started task on its own cell and then on
 // another. Once its reservation is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	task := copyTask(old)
-	if displaced, found := p.continueTask(now, task, forceEvict); found {
+	if displaced, found := p.continueTask(now, task, p.chooseForce(now, task)); found {
 		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
 		return
 	}
@@ -72,7 +80,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	}
 	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
-	for limit := forcePostpone; !found && limit <= forceEvict; limit++ {
+	for limit := forcePostpone; !found && limit <= p.chooseForce(now, task); limit++ {
 		if plan := p.findRoom(now, task, now+transferTime, p.classify(task, owner), limit); plan != nil {
 			target = placement{plan.cell.Cell, toSegments(plan.incoming)}
 			displaced := plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
@@ -99,4 +107,38 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
 	return handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount), moveAt
+}
+
+// pullTask starts to move a started task that its reservation does not cover to
+// cell, if it can finish in the load that is free there. It reports whether the move has begun.
+func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	if task.Cell == cell.name || !p.custodian.isConnected(task.Cell) || now < p.custodian.moveRetryTimes[task.Id] {
+		return false
+	}
+	transferTime, moveAt := p.planTransfer(now, task)
+	if _, isBlocked := p.checkHost(task, cell); isBlocked || moveAt > now {
+		return false
+	}
+	demand := p.newCellDemand(now, task, cell)
+	demand.Start, demand.LatestStart = now+transferTime, now+transferTime
+	profile, found := p.fitProfile(now, task, cell, &demand)
+	return found && p.custodian.startMove(now, task, placement{cell.Cell, toSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+}
+
+// chooseForce returns how far a started task may go to be covered again. One that is
+// not large evicts nothing while it has time to wait for a cell to pull it.
+func (p *Planner) chooseForce(now int64, task *ledgerpb.Task) force {
+	if now+minRetryDelay < computeExpiry(task) && !p.fleet.isLarge(task.Spec) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		return forceRelocate
+	}
+	return forceEvict
+}
+
+// isRelocatable reports whether a running task that loses its profile to the
+// task incoming can expect another cell to pull it in time.
+func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
+	spec := task.Spec
+	return spec.Power*minRelocationRatio <= incoming.Spec.Power && len(spec.Platforms) == 0 && !spec.ForbidSuspension &&
+		now+minRelocationSlack < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power) &&
+		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
 }

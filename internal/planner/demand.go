@@ -13,10 +13,12 @@ import (
 const (
 	// profilePadding lengthens a profile, because an agent starts a job a little
 	// after the decision. The exit report releases what is left of it.
-	profilePadding = 200
-	maxPadding     = 5_000
+	profilePadding = 100
+	// dataPadding is added for a job with data, whose directories must first be created.
+	dataPadding = 100
+	maxPadding  = 5_000
 	// minFinishMargin is the least time between the end of a first profile and the deadline.
-	minFinishMargin = 200
+	minFinishMargin = 100
 	// RejectionMargin is the least time between the end of a deferral and the
 	// deadline. It exceeds two failovers, so a new leader still decides in time.
 	RejectionMargin = 3_000
@@ -63,7 +65,7 @@ func isSlowed(task *ledgerpb.Task) bool {
 
 // getPaddingTime returns the time that a new instance needs before it works, without transfers.
 func getPaddingTime(spec *ledgerpb.Spec) int64 {
-	return profilePadding + spec.StateBytes/restoreBytesPerMillisecond
+	return profilePadding + int64(getDataClass(spec))*dataPadding + spec.StateBytes/restoreBytesPerMillisecond
 }
 
 // computeLatestStart returns the last time at which a task without a covering
@@ -78,13 +80,17 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 }
 
 // newDemand returns the demand of remainingWork of the task, for a new instance.
-// A task with work to lose may use its finish margin.
+// A task with work to lose may use its finish margin, and a moving one part of its padding.
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
 	spec, end, padding := task.Spec, task.Spec.Deadline, getPaddingTime(task.Spec)
 	if task.StartedAt == 0 {
 		end -= p.margins.computeFinishMargin(task)
 	}
-	padding += min(p.margins.getExtraPadding(), max(0, end-now-remainingWork/spec.Power-padding)/2)
+	slack := max(0, end-now-remainingWork/spec.Power)
+	if ledger.IsStarted(task) {
+		padding -= max(0, profilePadding-slack/2)
+	}
+	padding += min(p.margins.getExtraPadding(spec), max(0, slack-padding)/2)
 	return timeline.Demand{
 		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*padding,
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: end,
@@ -98,7 +104,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	spec := task.Spec
 	work := computeRemainingWork(now, task) + ledger.SumWork(task.Reservation, now, task.WorkTime)
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
-	padding := profilePadding + p.margins.getExtraPadding()
+	padding := profilePadding + p.margins.getExtraPadding(spec)
 	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && computeUncoveredWork(task) > 0 {
 		// The last extension was too short, so its round trip exceeds the usual padding.
 		padding = min(max(padding, 2*(now-decision.DecidedAt)), maxPadding)

@@ -228,6 +228,9 @@ func (p *Planner) demoteWaiter(w *waiter) bool {
 
 // startWaiter starts a pending task on the cell if it can run there now, and reports whether it has.
 func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
+	if ledger.IsStarted(old) {
+		return p.pullTask(now, old, cell)
+	}
 	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 {
 		return false
 	}

@@ -10,8 +10,9 @@ const (
 	maxDelaySample = 2_000
 	// maxFinishMargin bounds the finish margin, in milliseconds.
 	maxFinishMargin = 10_000
-	// delaySafetyFactor times the 90th percentile of a delay is about its 99th.
-	delaySafetyFactor = 3
+	// These factors turn the 90th percentile of a delay into about its 99th.
+	paddingFactor      = 4
+	finishMarginFactor = 3
 )
 
 // exitConcurrency is, by data class, how many of a burst's tasks lengthen its delay by the 90th percentile of a single exit's.
@@ -26,9 +27,8 @@ var exitConcurrency = [2]int64{256, 96}
 // their number. Only tasks of at least the same size count: the many small
 // ones finish first, and the few large ones, whose margin costs the most, last.
 type margins struct {
-	startDelay delayEstimate
-	// exitDelays and the keys of burstSizes separate the jobs without data from those whose result is replicated.
-	exitDelays [2]delayEstimate
+	// The delays are indexed by getDataClass.
+	startDelays, exitDelays [2]delayEstimate
 	// burstSizes counts the contended tasks by size class.
 	burstSizes map[burstKey]*[sizeClassCount]int32
 }
@@ -58,6 +58,7 @@ func (e delayEstimate) scale(numerator, denominator int64) int64 {
 	return int64(e) * numerator / denominator / 1000
 }
 
+// getDataClass returns 1 for a job whose state or result is replicated, and otherwise 0.
 func getDataClass(spec *ledgerpb.Spec) int {
 	if ledger.NeedsObject(spec) {
 		return 1
@@ -96,18 +97,18 @@ func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
 func (m *margins) observeExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
 	if report.ExitedAt > 0 {
 		m.exitDelays[getDataClass(task.Spec)].observe(now - report.ExitedAt)
-		m.startDelay.observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
+		m.startDelays[getDataClass(task.Spec)].observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
 	}
 }
 
 // getExtraPadding returns the milliseconds of padding that a profile needs beyond profilePadding.
-func (m *margins) getExtraPadding() int64 {
-	return max(0, m.startDelay.scale(delaySafetyFactor, 1)-profilePadding)
+func (m *margins) getExtraPadding(spec *ledgerpb.Spec) int64 {
+	return max(0, m.startDelays[getDataClass(spec)].scale(paddingFactor, 1)-profilePadding)
 }
 
 // estimateHandoffTime returns the milliseconds that a move takes apart from the transfer of its state.
 func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
-	return m.startDelay.scale(1, 1) + m.exitDelays[getDataClass(spec)].scale(1, 1)
+	return m.startDelays[getDataClass(spec)].scale(1, 1) + m.exitDelays[getDataClass(spec)].scale(1, 1)
 }
 
 // computeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
@@ -118,7 +119,7 @@ func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
 			burstSize += int64(count)
 		}
 	}
-	margin := m.exitDelays[dataClass].scale(delaySafetyFactor*exitConcurrency[dataClass]+burstSize, exitConcurrency[dataClass])
+	margin := m.exitDelays[dataClass].scale(finishMarginFactor*exitConcurrency[dataClass]+burstSize, exitConcurrency[dataClass])
 	return max(minFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
 }
 

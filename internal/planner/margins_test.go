@@ -33,7 +33,7 @@ func TestPostponedJobKeepsMarginForObservedExitDelay(t *testing.T) {
 			s.submit("holder", 1800, minute, minute+12*second)
 			s.submit("critical", 1800, 10*second, hour, asCritical)
 
-			expectEqual(t, "power of a job that postponement would leave 1.6 s of slack", s.sumPower("holder"), expectedPower)
+			expectEqual(t, "power of a job that postponement would leave 1.8 s of slack", s.sumPower("holder"), expectedPower)
 		})
 	}
 }

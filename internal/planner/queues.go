@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -17,6 +18,9 @@ const (
 
 // batchDelayPercent of its duration is how much later than a standard task a batch task ranks.
 const batchDelayPercent = 10
+
+// startedRankLead is by how many milliseconds a started task, which has work to lose, ranks earlier than a pending one.
+const startedRankLead = 24 * 3_600_000
 
 // tier selects the queues that a waiter is in.
 type tier int8
@@ -68,10 +72,12 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 
 // computeRank returns the task's key in the queues: least slack first, within its priority.
 func computeRank(task *ledgerpb.Task) int64 {
-	switch task.Spec.Priority {
-	case umbrav1.Priority_PRIORITY_CRITICAL:
+	switch priority := task.Spec.Priority; {
+	case ledger.IsStarted(task):
+		return computeLatestStart(task) - startedRankLead
+	case priority == umbrav1.Priority_PRIORITY_CRITICAL:
 		return task.SubmittedAt
-	case umbrav1.Priority_PRIORITY_BATCH:
+	case priority == umbrav1.Priority_PRIORITY_BATCH:
 		return computeLatestStart(task) + task.Spec.Duration*batchDelayPercent/100
 	}
 	return computeLatestStart(task)
@@ -134,7 +140,7 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
 		return tierOverQuota
 	}
-	if p.classify(task, owner) == classOverShare {
+	if !ledger.IsStarted(task) && p.classify(task, owner) == classOverShare {
 		return tierOverShare
 	}
 	return tierWithinShare

@@ -22,7 +22,7 @@ const (
 
 const (
 	// roomProbeCount bounds the cells on which one attempt tries to make room,
-	// except for a large task that is critical or has work to lose.
+	// except for a large task that is critical, has work to lose or relocates others.
 	roomProbeCount = 8
 	// An urgent task may postpone others if it is at most displacingSizeClasses
 	// below a large one. A smaller one is not worth the new decisions.
@@ -106,7 +106,7 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 // considerDisplacement returns a draft that serves the task better than the
 // search's result, if the task is entitled to one. A task with precedence
 // postpones others to start sooner. Any other does so only if it is urgent,
-// is interrupted or not small, and nothing else fits.
+// is interrupted or not small, and nothing else fits. One that needs most of a cell may then also relocate.
 func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
 	if s.best != nil {
@@ -124,6 +124,9 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 		return nil
 	}
 	plan := p.findRoom(s.now, task, s.now, rank, forcePostpone)
+	if plan == nil && isUrgent && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() {
+		plan = p.findRoom(s.now, task, s.now, rank, forceRelocate)
+	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {
 		plan = p.findRoom(s.now, task, s.now, rank, forceEvict)
 	}
@@ -159,7 +162,7 @@ func (s *search) describeOutlook() outlook {
 func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, rank class, limit force) *cellPlan {
 	var best *cellPlan
 	remainingAttempts := roomProbeCount
-	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0) {
+	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || limit == forceRelocate) {
 		remainingAttempts = probeCount
 	}
 	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)

@@ -6,6 +6,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
@@ -214,16 +215,12 @@ func (c *Cell) grantPower(j *job, granted load) {
 }
 
 // shed sorts jobs by precedence, and returns their grants within limit. Within
-// a priority class, every job gets its minimum before any gets more.
+// a shedding class, every job gets its minimum before any gets more.
 func shed(jobs []*job, limit load) []load {
-	slices.SortStableFunc(jobs, func(a, b *job) int {
-		first, second := a.origin.Spec, b.origin.Spec
-		return cmp.Or(cmp.Compare(second.Priority, first.Priority),
-			compareBooleans(second.ForbidSuspension, first.ForbidSuspension), cmp.Compare(first.Deadline, second.Deadline))
-	})
+	slices.SortStableFunc(jobs, func(a, b *job) int { return ledger.CompareSheddingOrder(a.getRecord(), b.getRecord()) })
 	grants := make([]load, len(jobs))
 	for start, end := 0, 0; start < len(jobs); start = end {
-		for end < len(jobs) && jobs[end].origin.Spec.Priority == jobs[start].origin.Spec.Priority {
+		for end < len(jobs) && ledger.GetSheddingClass(jobs[end].getRecord()) == ledger.GetSheddingClass(jobs[start].getRecord()) {
 			end++
 		}
 		for index := start; index < end; index++ {
@@ -249,12 +246,5 @@ func shed(jobs []*job, limit load) []load {
 	return grants
 }
 
-func compareBooleans(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
-}
+// getRecord returns the last record of the task of an instance that has been started.
+func (j *job) getRecord() *ledgerpb.Task { return cmp.Or(j.task, j.origin) }

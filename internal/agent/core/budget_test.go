@@ -179,3 +179,20 @@ func BenchmarkJobWithoutData(b *testing.B) {
 		runJob(index)
 	}
 }
+
+func TestCutSparesJobWithoutSlack(t *testing.T) {
+	h := newHarness(t)
+	for index, priority := range []umbrav1.Priority{umbrav1.Priority_PRIORITY_BATCH, umbrav1.Priority_PRIORITY_STANDARD} {
+		task, _ := h.startJob(uint64(index+1), hour)
+		task.Spec.Priority, task.Spec.Deadline, task.Epoch = priority, task.Reservation[0].End+int64(index)*hour, 2
+		h.put(task)
+		h.complete(core.OperationStop, core.Result{})
+		h.complete(core.OperationStart, core.Result{})
+	}
+	reading := defaultReading
+	reading.Power = 100 * watt
+	h.setReading(reading)
+	if actual := [...]float64{h.shares[1], h.shares[2]}; actual != [...]float64{1, 0} {
+		t.Errorf("shares of the batch job without slack and the standard job = %v, expected [1 0]", actual)
+	}
+}
