@@ -20,6 +20,8 @@ type manualGroup struct {
 	now        time.Duration
 	startCount uint64
 	held       []Message
+	// stalledName is the node whose state machine takes no events.
+	stalledName string
 }
 
 func newManualGroup(t *testing.T, names ...string) *manualGroup {
@@ -61,7 +63,9 @@ func (g *manualGroup) deliverMessages(isAllowed func(Message) bool) {
 				write.Execute()
 				node.CompleteWrite(write)
 			}
-			node.TakeEvents()
+			if name != g.stalledName {
+				node.TakeEvents()
+			}
 			g.held = append(g.held, node.TakeMessages()...)
 		}
 		index := slices.IndexFunc(g.held, isAllowed)

@@ -16,7 +16,7 @@ import (
 
 // logStorage is the index of the durable log, and Raft's view of it.
 //
-// An entry stays in memory until it has been delivered and newer entries have
+// An entry stays in memory until TakeEvents has returned it and newer entries have
 // pushed it out of the cache. After that only a lagging follower needs it, and it
 // is read back from the write-ahead log. Raft would ask for that follower's whole
 // window at once, and commit nothing meanwhile, so each tick has a budget for it.
@@ -143,7 +143,8 @@ func (s *logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 // Entries implements raft.Storage. It returns no entries if the first one is not
 // cached and the tick's budget is spent. Raft then sends an empty append or none,
 // as it does for a full window, and asks again at the next proposal or heartbeat.
-// The entries that it has yet to deliver are always cached.
+// Every other caller in Raft panics without entries, but reads only those after its
+// applied index, which are always cached.
 func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low <= s.base.Index {
 		return nil, raft.ErrCompacted

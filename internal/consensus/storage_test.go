@@ -25,3 +25,21 @@ func TestCatchUpReadsWithinTheBudgetOfEachTick(t *testing.T) {
 		}
 	}
 }
+
+// TestFollowerWithUntakenEventsCanCampaign covers Raft's scan of the unapplied entries
+// before a campaign, which panics if the log withholds any.
+func TestFollowerWithUntakenEventsCanCampaign(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	g.stalledName, g.nodes["b"].config.Limits.CachedBytes = "b", 1
+	for range 4 {
+		requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, make([]byte, maxReadBackBytesPerTick)))
+		g.deliverMessages(func(Message) bool { return true })
+	}
+	g.tickNodes()
+	g.nodes["b"].ReportPeerDown("a")
+	g.nodes["c"].ReportPeerDown("a")
+	g.deliverMessages(isAwayFromA)
+	if leader := g.nodes["c"].Leader(); leader != "b" {
+		t.Errorf("leader = %q, expected b", leader)
+	}
+}

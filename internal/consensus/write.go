@@ -194,7 +194,7 @@ func (n *Node) trimLog() {
 		return
 	}
 	storage, limits := n.storage, n.config.Limits
-	storage.evictThrough(min(n.delivered.Index, storage.findTailStart(limits.CachedBytes)))
+	storage.evictThrough(min(n.raft.BasicStatus().Applied, storage.findTailStart(limits.CachedBytes)))
 	index := min(n.durableIndex, storage.findTailStart(limits.RetainedBytes))
 	isWorthCompacting := func() bool { return storage.getBytesThrough(index)-storage.baseBytes >= limits.SegmentBytes }
 	if !isWorthCompacting() {

@@ -16,6 +16,9 @@ const (
 	maxQueueTime = 1000
 	// maxTickDelay is how long the planner's own work may wait for control commands, in milliseconds.
 	maxTickDelay = 300
+	// firstTickDelay lets a new leader answer the calls that waited for the election
+	// before it starts the planner's own work, which has accumulated on a follower.
+	firstTickDelay = 20
 	// A class's turn ends after maxTurnCommands, even if the clock stands still.
 	maxTurnCommands = 1024
 )
@@ -104,7 +107,7 @@ func (c *Core) runQueues() error {
 // tickPlanner lets a cut of many cells commit before the re-placement that it causes.
 func (c *Core) tickPlanner() {
 	now := c.getTime()
-	if c.queues[classControl].length > 0 && now < c.tickDeadline {
+	if now < c.firstTickTime || c.queues[classControl].length > 0 && now < c.tickDeadline {
 		return
 	}
 	if c.planner.NextWakeTime() <= now {

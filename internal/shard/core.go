@@ -97,9 +97,11 @@ type Core struct {
 	lastMaintenanceTime int64
 	// tickDeadline is maxTickDelay after the planner last had no work due.
 	tickDeadline int64
-	stats        Stats
-	prefetchKeys ledger.PrefetchKeys
-	prefetchSink prefetch.Sink
+	// firstTickTime is firstTickDelay after the replica became the leader.
+	firstTickTime int64
+	stats         Stats
+	prefetchKeys  ledger.PrefetchKeys
+	prefetchSink  prefetch.Sink
 }
 
 // NewCore loads the live records from records. Call SetLog before any other method.
@@ -183,7 +185,7 @@ func (c *Core) NextWakeTime() int64 {
 		}
 	}
 	if c.hasRoom(classReport) {
-		wakeTime = min(wakeTime, c.planner.NextWakeTime())
+		wakeTime = min(wakeTime, max(c.planner.NextWakeTime(), c.firstTickTime))
 	}
 	if c.pipeline.heldCount > 0 {
 		wakeTime = min(wakeTime, c.pipeline.lastProposalTime+maxHoldTime)
@@ -234,6 +236,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		if event.Ready {
 			c.leadership.Term = event.Term
 			c.planner.BecomeLeader(c.getTime())
+			c.firstTickTime = c.getTime() + firstTickDelay
 		}
 	case consensus.EventRead:
 		c.pipeline.confirmedTicket = event.Ticket
