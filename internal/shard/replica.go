@@ -63,6 +63,8 @@ type Replica struct {
 
 	view  atomic.Pointer[LeaderView]
 	stats atomic.Pointer[Stats]
+
+	watchIndex watchIndex
 }
 
 // LeaderView is a Leadership, with a channel that is closed when it is outdated.

@@ -80,7 +80,9 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 		if len(result.Transactions) > 0 {
 			return nil
 		}
-		if result.Sequence == r.store.AppendedSequence() {
+		if key, isIndexed := findWatchKey(request); isIndexed {
+			result.Sequence = r.watchIndex.skipOtherChanges(ctx, r.store, key, result.Sequence)
+		} else if result.Sequence == r.store.AppendedSequence() {
 			time.Sleep(pollPause)
 		}
 	}
