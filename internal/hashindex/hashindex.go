@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	partitionBits = 8
+	partitionBits = 6
 	// PartitionCount is the number of parts that are resized separately, which bounds the pause of a resize.
 	PartitionCount = 1 << partitionBits
 	minSlotCount   = 8

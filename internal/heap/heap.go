@@ -18,7 +18,7 @@ const (
 	// A collection starts once the heap has grown by minGrowthPercent and
 	// minHeadroomBytes, and either collectionInterval has passed or it has grown by maxHeadroomBytes.
 	collectionInterval = 2 * time.Second
-	maxHeadroomBytes   = 1 << 30
+	maxHeadroomBytes   = 384 << 20
 	minHeadroomBytes   = 16 << 20
 	minGrowthPercent   = 50
 	// The runtime's own goal is this many times the headroom, as a backstop.
@@ -69,7 +69,7 @@ func paceCollections(ctx context.Context) {
 	for {
 		liveBytes := max(readMetric("/gc/heap/live:bytes"), minLiveBytes)
 		// Setting the percent stops the world, so small differences are ignored.
-		if backstop := int(100 * backstopFactor * computeHeadroom(liveBytes, maxHeadroomBytes/2) / liveBytes); backstop > percent*5/4 || backstop < percent*3/4 {
+		if backstop := int(100 * backstopFactor * computeHeadroom(liveBytes, maxHeadroomBytes) / liveBytes); backstop > percent*5/4 || backstop < percent*3/4 {
 			percent = backstop
 			debug.SetGCPercent(percent)
 		}

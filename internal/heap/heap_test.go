@@ -14,8 +14,8 @@ func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
 		expected                  bool
 	}{
 		"idle":                      {4 << 20, 8 << 20, time.Hour, false},
-		"small heap, too soon":      {100 << 20, 500 << 20, time.Second, false},
-		"small heap, interval over": {100 << 20, 500 << 20, collectionInterval, true},
+		"small heap, too soon":      {100 << 20, 300 << 20, time.Second, false},
+		"small heap, interval over": {100 << 20, 300 << 20, collectionInterval, true},
 		"small heap, burst":         {100 << 20, maxHeadroomBytes, time.Second, true},
 		"large heap, little growth": {8 << 30, 3 << 30, time.Hour, false},
 		"large heap, grown by half": {8 << 30, 4 << 30, time.Second, true},

@@ -1,7 +1,6 @@
 package planner
 
 import (
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"

@@ -198,7 +198,9 @@ func addEvenShares(share *ledgerpb.Quota, policy *ledgerpb.Policy) *ledgerpb.Quo
 	return enforced
 }
 
-func isIdle(position account) bool { return proto.Size(position.held)+proto.Size(position.waiting) == 0 }
+func isIdle(position account) bool {
+	return proto.Size(position.held)+proto.Size(position.waiting) == 0
+}
 
 // releaseShares returns a tenant whose shares are even to the default. The caller holds policyMutex.
 func (s *Server) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {

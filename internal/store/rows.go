@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
@@ -13,7 +14,10 @@ func (w *writer) addCommit(commit Commit) {
 	if len(commit.Changes) == 0 {
 		return
 	}
-	for _, change := range commit.Changes {
+	for changeIndex, change := range commit.Changes {
+		if changeIndex%ledger.PrefetchCount == 0 {
+			w.prefetchChanges(commit.Changes[changeIndex:min(changeIndex+ledger.PrefetchCount, len(commit.Changes))])
+		}
 		transaction, encodedTasks := change.Transaction, change.ScanTasks()
 		for index, task := range transaction.Tasks {
 			w.addTask(change.Tasks[index].Old, task, encodedTasks.ScanNext(), transaction.Time)
@@ -22,6 +26,30 @@ func (w *writer) addCommit(commit Commit) {
 		w.progress.Sequence, w.progress.Time = transaction.Sequence, transaction.Time
 	}
 	w.addToFeed(commit.Data)
+}
+
+// prefetchChanges loads what addTask reads, which another core wrote. Each loop follows one level of pointers.
+func (w *writer) prefetchChanges(changes []*ledger.Change) {
+	var sink prefetch.Sink
+	for _, change := range changes {
+		sink += prefetch.Struct(change)
+	}
+	for _, change := range changes {
+		sink += prefetch.Struct(change.Transaction) + prefetch.Slice(change.Encoded)
+	}
+	tasks := make([]*ledgerpb.Task, 0, 2*ledger.PrefetchCount)
+	for _, change := range changes {
+		if len(change.Tasks) > 0 {
+			tasks = append(tasks, change.Transaction.Tasks[0], change.Tasks[0].Old)
+		}
+	}
+	for _, task := range tasks {
+		sink += prefetch.Struct(task)
+	}
+	for _, task := range tasks {
+		sink += prefetch.Sink(task.GetDecision().GetVersion()) + prefetch.String(task.GetTenant()) + prefetch.String(task.GetRequestId())
+	}
+	w.prefetchSink = sink
 }
 
 func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
@@ -22,9 +23,10 @@ const (
 
 // writer turns commits into Pebble batches. Store.writerMutex guards it.
 type writer struct {
-	db        *pebble.DB
-	feedBytes int64
-	rows      rowBuffer
+	db           *pebble.DB
+	feedBytes    int64
+	rows         rowBuffer
+	prefetchSink prefetch.Sink
 
 	progress *storepb.Progress
 	policy   *ledgerpb.Policy
