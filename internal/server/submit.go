@@ -81,24 +81,25 @@ func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.Submit
 	defer cancel()
 	pending := make(chan chan *umbrav1.SubmitTasksResponse, maxPipelinedBatches)
 	window := semaphore.NewWeighted(maxPipelinedRequests)
-	var sendErr error
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		for answer := range pending {
-			response := <-answer
-			if sendErr == nil {
-				if sendErr = stream.Send(response); sendErr != nil {
-					cancel()
+	var receiveErr error
+	// Only the handler's return interrupts Recv, so the handler is the one that sends.
+	go func() {
+		receiveErr = s.receiveBatches(ctx, stream, window, pending)
+		close(pending)
+	}()
+	for answer := range pending {
+		response := <-answer
+		if err := stream.Send(response); err != nil {
+			go func() {
+				for range pending {
 				}
-			}
-			window.Release(int64(len(response.Results)))
+			}()
+			return err
 		}
-	})
-	receiveErr := s.receiveBatches(ctx, stream, window, pending)
-	close(pending)
-	sender.Wait()
-	if sendErr != nil || errors.Is(receiveErr, io.EOF) {
-		return sendErr
+		window.Release(int64(len(response.Results)))
+	}
+	if errors.Is(receiveErr, io.EOF) {
+		return nil
 	}
 	return receiveErr
 }
