@@ -13,16 +13,18 @@ import (
 // platform of each. A job whose share cannot carry even the first copy gets an
 // interval beyond its end, which leaves the link to jobs that save more work per byte.
 //
-// A new job may take 2/(n + shareDamping) of what is free in the shared pool,
+// A new job may take shareFactor/(n + shareDamping) of what is free in the shared pool,
 // where n counts the charges already there. A lone job thus gets what it asks
 // for, and a full platform converges on near-equal shares without replanning.
 // A second pool, divided in proportion to power, guarantees every job a rate.
 const (
-	sharedPoolPercent     = 75
-	guaranteedPoolPercent = 15
-	shareDamping          = 8
+	sharedPoolPercent     = 80
+	guaranteedPoolPercent = 10
+	// n equal charges fill shareFactor/(shareFactor + 1) of the pool.
+	shareFactor  = 8
+	shareDamping = 4 * shareFactor
 	// The first copy may cost firstCopyFactor shares, since deltas are worth nothing without it.
-	firstCopyFactor = 4
+	firstCopyFactor = 3
 )
 
 // Checkpoint intervals, in milliseconds, for a task that requests none: a
@@ -46,7 +48,7 @@ func (t *periodicTraffic) add(bytesPerSecond, sign int64) {
 // computeShare returns the rate that one more charge may take from backplanes of the given total rate.
 func (t periodicTraffic) computeShare(backplaneRate, backplaneCount int64) int64 {
 	free := backplaneRate/100*sharedPoolPercent - t.bytesPerSecond
-	return 2 * free / (t.chargeCount + shareDamping*backplaneCount)
+	return shareFactor * free / (t.chargeCount + shareDamping*backplaneCount)
 }
 
 // bandwidthCharge is what one object adds to the platforms' periodic traffic.
@@ -95,11 +97,22 @@ func computePeriodicRate(spec *ledgerpb.Spec, interval int64) int64 {
 	return int64((float64(spec.StateBytes) + deltaCount*float64(computeDirtyBytes(spec))) * 1000 / float64(spec.Duration))
 }
 
+// getDesiredInterval returns the checkpoint interval that the task gets from idle backplanes.
+func getDesiredInterval(spec *ledgerpb.Spec) int64 {
+	return cmp.Or(spec.CheckpointInterval, min(max(spec.Duration/20, minDefaultCheckpointInterval), maxDefaultCheckpointInterval))
+}
+
+// hasLongerInterval reports whether the task's decision must list its interval as a change:
+// it is longer than the requested one, or it leaves the job without periodic checkpoints.
+func hasLongerInterval(task *ledgerpb.Task) bool {
+	spec := task.Spec
+	return task.CheckpointInterval > getDesiredInterval(spec) && (spec.CheckpointInterval > 0 || task.CheckpointInterval >= 2*spec.Duration)
+}
+
 // chooseCheckpointInterval returns the shortest interval, not below the
 // requested one, that the backplanes can afford for a job on cell.
 func (c *custodian) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
-	interval := cmp.Or(spec.CheckpointInterval,
-		min(max(spec.Duration/20, minDefaultCheckpointInterval), maxDefaultCheckpointInterval))
+	interval := getDesiredInterval(spec)
 	if spec.StateBytes == 0 {
 		return interval
 	}

@@ -137,9 +137,9 @@ func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
 	if suspendedTime > 0 {
 		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: suspendedTime})
 	}
-	if spec.CheckpointInterval > 0 && task.CheckpointInterval > spec.CheckpointInterval {
+	if hasLongerInterval(task) {
 		changes = append(changes, &ledgerpb.DecisionChange{
-			Kind: umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL, Requested: spec.CheckpointInterval, Granted: task.CheckpointInterval,
+			Kind: umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL, Requested: getDesiredInterval(spec), Granted: task.CheckpointInterval,
 		})
 	}
 	return changes
