@@ -46,7 +46,7 @@ func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
 
 // ApplyEncoded is Apply for a caller that has decoded transaction from encoded.
 func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) (*Change, error) {
-	change := s.describeChange(transaction, encoded)
+	change := s.describeChange(s.changes.New(), transaction, encoded)
 	if err := s.checkRecords(change); err != nil {
 		return nil, err
 	}
@@ -62,7 +62,8 @@ func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) 
 // Load installs stored records without checks, and adopts the transaction's
 // sequence and time. A cell must be loaded with or before the tasks and objects that name it.
 func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
-	change := s.describeChange(transaction, s.encodeTransaction(transaction))
+	// In the arena, an idle replica would keep every task of its last loads.
+	change := s.describeChange(&Change{}, transaction, s.encodeTransaction(transaction))
 	s.install(change)
 	s.sequence, s.time = transaction.Sequence, transaction.Time
 	return change
@@ -99,8 +100,9 @@ func invert[R any](replacements []Replacement[R]) []Replacement[R] {
 	return inverse
 }
 
-func (s *State) describeChange(transaction *ledgerpb.Transaction, encoded []byte) *Change {
-	change := &Change{Transaction: transaction, Encoded: encoded, previousSequence: s.sequence, previousTime: s.time}
+// describeChange fills in change, which is zero, and returns it.
+func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction, encoded []byte) *Change {
+	change.Transaction, change.Encoded, change.previousSequence, change.previousTime = transaction, encoded, s.sequence, s.time
 	change.Tasks = change.onlyTask[:0]
 	for _, task := range transaction.Tasks {
 		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}

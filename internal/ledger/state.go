@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -37,6 +38,7 @@ type State struct {
 
 	// encodingBuffer has room for the encodings of the next transactions.
 	encodingBuffer []byte
+	changes        arena.Arena[Change]
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int

@@ -148,8 +148,9 @@ func decodeTask(encoded []byte) *ledgerpb.Task {
 		task     ledgerpb.Task
 		spec     ledgerpb.Spec
 		decision ledgerpb.Decision
+		segments [1]*ledgerpb.Segment
 	}{}
-	parts.task.Spec, parts.task.Decision = &parts.spec, &parts.decision
+	parts.task.Spec, parts.task.Decision, parts.task.Reservation = &parts.spec, &parts.decision, parts.segments[:0]
 	if err := parts.task.UnmarshalVT(encoded); err != nil {
 		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
 	}

@@ -33,6 +33,7 @@ func (p *Planner) visitCells(now int64) {
 	fleet.rankCells(now)
 	visitedCount := 0
 	for ; visitedCount < len(fleet.changed) && p.effort < tickEffort; visitedCount++ {
+		fleet.prefetchCells(fleet.changed, visitedCount, 0)
 		if cell := fleet.changed[visitedCount]; !cell.isRemoved {
 			if !p.visitCell(now, cell) {
 				break

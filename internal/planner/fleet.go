@@ -7,11 +7,15 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
 const freeWindow = 1_000
+
+// rankedSteps is about how many steps of a busy cell lie within freeWindow.
+const rankedSteps = 24
 
 // minLargePercent of the requested power must be in large tasks before cells are kept empty for them.
 const minLargePercent = 2
@@ -34,7 +38,8 @@ type fleet struct {
 	liveBySize [sizeClassCount]int
 	burst      burst
 	// sampleCount numbers the calls of sampleCells.
-	sampleCount uint64
+	sampleCount  uint64
+	prefetchSink prefetch.Sink
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -175,9 +180,30 @@ func (f *fleet) markChanged(cell *cellEntry) {
 	}
 }
 
+// prefetchCells loads the next cells, and stepCount steps of their timelines,
+// whenever a loop over cells reaches an index that begins a chunk.
+func (f *fleet) prefetchCells(cells []*cellEntry, index, stepCount int) {
+	if index%ledger.PrefetchCount != 0 || len(cells) == index+1 {
+		return
+	}
+	var sink prefetch.Sink
+	cells = cells[index:min(index+ledger.PrefetchCount, len(cells))]
+	for _, cell := range cells {
+		sink += prefetch.Struct(cell)
+	}
+	for _, cell := range cells {
+		sink += prefetch.Struct(cell.Cell) + prefetch.Sink(cell.platform.byFreeLoad.level+cell.platform.queues.counts[0])
+	}
+	for _, cell := range cells {
+		sink += cell.Timeline.Prefetch(stepCount)
+	}
+	f.prefetchSink = sink
+}
+
 // rankCells brings the pools' indexes up to date with the changes observed so far.
 func (f *fleet) rankCells(now int64) {
-	for _, cell := range f.unranked {
+	for index, cell := range f.unranked {
+		f.prefetchCells(f.unranked, index, rankedSteps)
 		cell.isUnranked = false
 		if !cell.isRemoved {
 			f.rankCell(now, cell)

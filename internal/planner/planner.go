@@ -9,6 +9,7 @@ package planner
 import (
 	"fmt"
 
+	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
@@ -46,6 +47,14 @@ type Planner struct {
 	effort  int
 	changes []*ledger.Change
 	errs    []error
+
+	transactions arena.Arena[transactionBlock]
+}
+
+// transactionBlock is a transaction with room for the one task that most have.
+type transactionBlock struct {
+	transaction ledgerpb.Transaction
+	tasks       [1]*ledgerpb.Task
 }
 
 // scratch holds buffers that each search for a placement reuses.
@@ -212,11 +221,7 @@ func (p *Planner) TakeErrors() []error {
 
 // newTransaction returns the ledger's next transaction, with the given tasks.
 func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.Transaction {
-	// The usual transaction has one task, and takes one allocation.
-	block := &struct {
-		transaction ledgerpb.Transaction
-		tasks       [1]*ledgerpb.Task
-	}{}
+	block := p.transactions.New()
 	transaction := &block.transaction
 	transaction.Sequence, transaction.Time, transaction.Tasks = p.state.Sequence()+1, now, append(block.tasks[:0], tasks...)
 	return transaction

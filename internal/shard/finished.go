@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
@@ -24,7 +26,8 @@ type finishedTasks struct {
 	// keeps valid the lookups that are on their way to Submit.
 	nextFloor uint64
 	// calls have a lookup that must stay valid while their commands are queued.
-	calls []*call
+	calls        []*call
+	prefetchSink prefetch.Sink
 }
 
 type finishedTask struct {
@@ -78,8 +81,17 @@ func (f *finishedTasks) trim(writtenSequence uint64) {
 		floor = min(floor, call.lookup.Sequence)
 	}
 	f.floor, f.nextFloor = max(f.floor, floor), writtenSequence
-	for f.order.count() > 0 && f.order.list()[0].sequence <= f.floor {
-		f.remove(f.order.pop())
+	expiredCount, _ := slices.BinarySearchFunc(f.order.list(), f.floor+1, func(task finishedTask, sequence uint64) int { return cmp.Compare(task.sequence, sequence) })
+	hashes := make([]uint64, 0, ledger.PrefetchCount)
+	for ; expiredCount > 0; expiredCount -= len(hashes) {
+		hashes = hashes[:0]
+		for _, task := range f.order.list()[:min(expiredCount, ledger.PrefetchCount)] {
+			hashes = append(hashes, task.hash)
+		}
+		f.prefetchSink = f.byRequest.Prefetch(hashes)
+		for range hashes {
+			f.remove(f.order.pop())
+		}
 	}
 }
 

@@ -137,13 +137,21 @@ func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change)
 	}
 }
 
+// updateBlock is an update with room for the exits that most have.
+type updateBlock struct {
+	update         agentpb.ScheduleUpdate
+	removedTaskIDs [2]uint64
+}
+
 // getUpdate returns the cell's pending update, advanced to sequence, or nil if cell is nil.
 func (t *sessionTable) getUpdate(cell *attachedCell, sequence uint64) *agentpb.ScheduleUpdate {
 	if cell == nil {
 		return nil
 	}
 	if cell.update == nil {
-		t.addUpdate(cell, &agentpb.ScheduleUpdate{Cell: cell.name})
+		block := t.updates.New()
+		block.update.Cell, block.update.RemovedTaskIds = cell.name, block.removedTaskIDs[:0]
+		t.addUpdate(cell, &block.update)
 	}
 	cell.update.Sequence = sequence
 	return cell.update

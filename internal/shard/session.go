@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -56,6 +57,7 @@ type sessionTable struct {
 	byPlatform map[string][]*attachedCell
 	// registered are the cells that have registered in the open stage.
 	registered []*attachedCell
+	updates    arena.Arena[updateBlock]
 
 	// movePlatforms holds the source platform of each task that is being rescued, as committed.
 	movePlatforms map[uint64]string
