@@ -163,8 +163,8 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request := &umbrav1.SenseRequest{JobEvents: takeBatch(&s.events, s.queued)}
-	for _, c := range takeBatch(&s.changedCells, s.queued) {
+	request := &umbrav1.SenseRequest{JobEvents: takeBatch(&s.events, (*umbrav1.JobEvent).SizeVT, s.queued)}
+	for _, c := range takeBatch(&s.changedCells, nil, s.queued) {
 		c.isDrawPending = false
 		request.Draws = append(request.Draws,
 			&umbrav1.CellDraw{Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat})

@@ -33,6 +33,8 @@ const (
 	reconnectSpread = 600 * time.Millisecond
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
+	// A batch ends with the item that takes it to maxBatchBytes.
+	maxBatchBytes = 4 << 20
 	// registrationRetryDelay follows a refused registration.
 	registrationRetryDelay = 5 * time.Second
 )
@@ -227,8 +229,8 @@ func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_
 func (s *session) takeRequest() *agentpb.SessionRequest {
 	request := &agentpb.SessionRequest{Shard: s.shard}
 	s.mutex.Lock()
-	request.Reports = takeBatch(&s.reports, s.queued)
-	cells := takeBatch(&s.unregistered, s.queued)
+	request.Reports = takeBatch(&s.reports, (*agentpb.NumberedReport).SizeVT, s.queued)
+	cells := takeBatch(&s.unregistered, nil, s.queued)
 	s.mutex.Unlock()
 	for _, c := range cells {
 		c.mutex.Lock()
@@ -239,14 +241,20 @@ func (s *session) takeRequest() *agentpb.SessionRequest {
 	return request
 }
 
-// takeBatch removes up to maxBatchLength items from queue, and notifies remaining if any are left.
-func takeBatch[Item any](queue *[]Item, remaining signal) []Item {
-	batch := *queue
-	if *queue = nil; len(batch) > maxBatchLength {
-		batch, *queue = batch[:maxBatchLength], batch[maxBatchLength:]
+// takeBatch removes the items of one message from queue, and notifies remaining if
+// any are left. getSize is nil for items that are always small.
+func takeBatch[Item any](queue *[]Item, getSize func(Item) int, remaining signal) []Item {
+	batch, length := *queue, 0
+	for byteCount := 0; length < min(len(batch), maxBatchLength) && byteCount < maxBatchBytes; length++ {
+		if getSize != nil {
+			byteCount += getSize(batch[length])
+		}
+	}
+	if *queue = nil; length < len(batch) {
+		*queue = batch[length:]
 		remaining.notify()
 	}
-	return batch
+	return batch[:length]
 }
 
 func (s *session) queueReport(number uint64, report *ledgerpb.Report) {

@@ -77,6 +77,9 @@ func (t *taskChecker) requiresEvidence(cell string, revision *Revision) bool {
 		!t.run.mayHaveLostEvents(cell, Interval{t.Revisions[0].Time, revision.Received + GracePeriod})
 }
 
+// maxListedOutputs is how many of its last outputs a checkpoint lists.
+const maxListedOutputs = 64
+
 func (t *taskChecker) checkCheckpoint(previous, revision *Revision) {
 	at, checkpoint := revision.Received, revision.Checkpoint
 	if checkpoint.precedes(previous.Checkpoint.Version) {
@@ -87,12 +90,14 @@ func (t *taskChecker) checkCheckpoint(previous, revision *Revision) {
 		t.report(RuleStaleCommit, at, "checkpoint %v committed in state %s under epoch %d", checkpoint.Version, previous.State, previous.Epoch)
 		return
 	}
-	if checkpoint.OutputCount != previous.Checkpoint.OutputCount+uint64(len(checkpoint.NewOutputs)) {
+	addedCount := int(checkpoint.OutputCount - previous.Checkpoint.OutputCount)
+	if len(checkpoint.NewOutputs) != min(addedCount, maxListedOutputs) {
 		t.report(RuleOutputMismatch, at, "checkpoint %v adds %d outputs, but the count went from %d to %d",
 			checkpoint.Version, len(checkpoint.NewOutputs), previous.Checkpoint.OutputCount, checkpoint.OutputCount)
 	}
 	if t.requiresEvidence(previous.Cell, revision) {
-		if staged := t.getStagedOutputs(previous.Checkpoint.Version, checkpoint.Version); !slices.Equal(staged, checkpoint.NewOutputs) {
+		staged := t.getStagedOutputs(previous.Checkpoint.Version, checkpoint.Version)
+		if len(staged) != addedCount || !slices.Equal(staged[max(0, addedCount-maxListedOutputs):], checkpoint.NewOutputs) {
 			t.report(RuleOutputMismatch, at, "checkpoint %v committed the outputs %v, but the job staged %v", checkpoint.Version, checkpoint.NewOutputs, staged)
 		}
 	}

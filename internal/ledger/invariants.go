@@ -14,6 +14,8 @@ const (
 	MaxTasksPerCell = 512
 	// MaxSegments bounds the segments of one reservation.
 	MaxSegments = 256
+	// MaxListedOutputs bounds the outputs that a checkpoint lists. Its result tree holds them all.
+	MaxListedOutputs = 64
 )
 
 // The invariants that a refused transaction can break.

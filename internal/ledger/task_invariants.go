@@ -142,6 +142,12 @@ func isNewCheckpoint(old, task *ledgerpb.Task) bool {
 	return CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) != 0
 }
 
+// ListsNewOutputs reports whether checkpoint lists as many outputs as it adds to previous, up to MaxListedOutputs.
+func ListsNewOutputs(checkpoint, previous *ledgerpb.Checkpoint) bool {
+	count, previousCount := checkpoint.GetOutputCount(), previous.GetOutputCount()
+	return count >= previousCount && uint64(len(checkpoint.GetNewOutputs())) == min(count-previousCount, MaxListedOutputs)
+}
+
 // checkCheckpoint is the fence: only the instance that holds the current epoch
 // adds a checkpoint, and with it outputs.
 func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
@@ -156,8 +162,7 @@ func checkCheckpoint(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task
 	if !IsStarted(old) || content.GetEpoch() != old.Epoch {
 		return fmt.Errorf("checkpoint epoch=%d, current epoch=%d: %w", content.GetEpoch(), old.GetEpoch(), ErrEpochMismatch)
 	}
-	if CompareVersions(content, previous.GetContent()) < 0 ||
-		checkpoint.OutputCount != previous.GetOutputCount()+uint64(len(checkpoint.NewOutputs)) {
+	if CompareVersions(content, previous.GetContent()) < 0 || !ListsNewOutputs(checkpoint, previous) {
 		return fmt.Errorf("checkpoint sequence=%d output_count=%d after sequence=%d output_count=%d: %w",
 			content.Sequence, checkpoint.OutputCount, previous.GetContent().GetSequence(), previous.GetOutputCount(), ErrVersionMismatch)
 	}

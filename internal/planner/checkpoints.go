@@ -68,7 +68,7 @@ func (c *custodian) addCheckpoint(transaction *ledgerpb.Transaction, task *ledge
 	old := c.state.Task(task.Id)
 	content, previous := reported.GetContent(), old.Checkpoint
 	if content.GetEpoch() != old.Epoch || ledger.CompareVersions(content, previous.GetContent()) <= 0 ||
-		reported.OutputCount != previous.GetOutputCount()+uint64(len(reported.NewOutputs)) {
+		!ledger.ListsNewOutputs(reported, previous) {
 		return refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
 			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
 			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(),

@@ -1270,7 +1270,8 @@ type Checkpoint struct {
 	Holders []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
 	// Number of outputs committed up to and including this checkpoint.
 	OutputCount uint64 `protobuf:"varint,7,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	// The outputs that this checkpoint committed; the last one has index output_count - 1.
+	// The outputs that this checkpoint committed, or the last 64 of them; the
+	// last one has index output_count - 1. OutputService lists them all.
 	NewOutputs    []*Output `protobuf:"bytes,8,rep,name=new_outputs,json=newOutputs,proto3" json:"new_outputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -293,6 +293,11 @@ func (j *job) stageOutputs(outputs []*umbrav1.Output) {
 	j.unannouncedOutputCount += len(outputs)
 }
 
+// listNewOutputs returns the staged outputs that a report lists.
+func (j *job) listNewOutputs() []*umbrav1.Output {
+	return slices.Clip(j.outputs[max(0, len(j.outputs)-ledger.MaxListedOutputs):])
+}
+
 // announceOutputs returns the staged outputs that no job event has named.
 func (j *job) announceOutputs() []*umbrav1.JobEventOutput {
 	var announced []*umbrav1.JobEventOutput

@@ -104,7 +104,7 @@ func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
 func (c *Cell) sealExit(j *job) {
 	j.commit.isCaptured = true
 	if content := j.commit.content; content != nil {
-		j.exit.Result = &ledgerpb.Checkpoint{Content: content, WorkDone: j.exit.WorkDone, OutputCount: j.outputCount, NewOutputs: j.outputs}
+		j.exit.Result = &ledgerpb.Checkpoint{Content: content, WorkDone: j.exit.WorkDone, OutputCount: j.outputCount, NewOutputs: j.listNewOutputs()}
 	}
 	c.effects.SaveExit(j.exit)
 	kind := umbrav1.JobEventKind_JOB_EVENT_KIND_EXITED

@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -75,7 +73,7 @@ func (c *Cell) reportCommit(j *job) {
 	var checkpoint *ledgerpb.Checkpoint
 	if k.content != nil && (j.exit == nil || j.exit.Result != nil) {
 		checkpoint = &ledgerpb.Checkpoint{
-			Content: k.content, WorkDone: k.workDone, OutputCount: k.outputCount, NewOutputs: slices.Clip(j.outputs),
+			Content: k.content, WorkDone: k.workDone, OutputCount: k.outputCount, NewOutputs: j.listNewOutputs(),
 		}
 	}
 	report := &ledgerpb.Report{}

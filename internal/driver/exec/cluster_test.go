@@ -39,6 +39,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"artifacts are private and pinned", testArtifactAccess},
 		{"failed attempt is retried from its checkpoint", testRetry},
 		{"failure that names a file in another encoding is reported", testInvalidFileName},
+		{"record lists only the last of many outputs", testManyOutputs},
 		{"overrun is extended up to max_duration", testOverrun},
 		{"cooperating job moves from its last checkpoint", testCooperatingMove},
 		{"job that was moved before its first call starts again", testMoveBeforeFirstCall},
@@ -227,6 +228,18 @@ func testInvalidFileName(t jobTest) {
 	t.submit("latin-1", spec)
 	if task := t.waitForState("latin-1", umbrav1.TaskState_TASK_STATE_FAILED); !strings.Contains(task.Failure, "caf") {
 		t.Errorf("failure = %q, expected it to name the file", task.Failure)
+	}
+}
+
+func testManyOutputs(t jobTest) {
+	spec := newScriptSpec(`mkdir out; cd out; seq 1000 1099 | xargs touch; umbra job commit-output *; seq 2000 2099 | xargs touch; rm 1*`)
+	spec.OutputPaths = []string{"out"}
+	t.submit("many", spec)
+	checkpoint := t.waitForState("many", umbrav1.TaskState_TASK_STATE_SUCCEEDED).Checkpoint
+	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "many")
+	t.requireNoError(err)
+	if listed := checkpoint.NewOutputs; len(outputs) != 200 || checkpoint.OutputCount != 200 || len(listed) != 64 || listed[63].Name != "out/2099" {
+		t.Errorf("%d outputs and checkpoint = %v, expected 200, of which it lists the last 64", len(outputs), checkpoint)
 	}
 }
 

@@ -26,7 +26,7 @@ import (
 const (
 	maxOutputNameBytes = 255
 	maxOutputCount     = 100_000
-	// maxUncommittedCount bounds the outputs that one ledger transaction lists.
+	// maxUncommittedCount bounds the outputs that the agent holds in memory for one checkpoint.
 	maxUncommittedCount = 10_000
 	// The outputs of a task may total its state_bytes, or minOutputQuota if larger.
 	minOutputQuota = 1 << 30

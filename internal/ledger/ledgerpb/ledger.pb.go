@@ -1213,7 +1213,7 @@ type Checkpoint struct {
 	WorkDone    int64                  `protobuf:"varint,2,opt,name=work_done,json=workDone,proto3" json:"work_done,omitempty"`
 	CommittedAt int64                  `protobuf:"varint,3,opt,name=committed_at,json=committedAt,proto3" json:"committed_at,omitempty"`
 	OutputCount uint64                 `protobuf:"varint,4,opt,name=output_count,json=outputCount,proto3" json:"output_count,omitempty"`
-	// The outputs that this checkpoint adds to those of its predecessor.
+	// The outputs that this checkpoint adds to those of its predecessor, or the last 64 of them.
 	NewOutputs []*v1.Output `protobuf:"bytes,5,rep,name=new_outputs,json=newOutputs,proto3" json:"new_outputs,omitempty"`
 	// The cells with a verified copy at the time of the acknowledgement.
 	Holders       []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
