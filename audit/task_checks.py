@@ -1,5 +1,6 @@
 """The promises about decisions and calls, as functions that yield a message for each violation in a history."""
 
+import bisect
 from collections import Counter, defaultdict
 from itertools import compress
 
@@ -131,6 +132,30 @@ def check_watcher_agreement(history: History) -> Violations:
             if sequence <= last_sequences[shard] or first_seen.setdefault((shard, sequence), commit) != commit:
                 yield f"watcher {watcher} got commit {sequence} of shard {shard} out of order, or with other content"
             last_sequences[shard] = sequence
+
+
+def check_selective_watches(history: History) -> Violations:
+    """A filtered watch gets exactly the matching revisions between its first and last cursor."""
+    changes: dict[tuple[str, int], list[tuple[int, str, str]]] = defaultdict(list)
+    for commit in history.commits[0]:
+        for task in commit.get("tasks", []):
+            change = (get_number(commit, "sequence"), task["requestId"], task["revision"])
+            changes[task["tenant"], get_number(commit, "shard")].append(change)
+    for watch in (watch for watch in history.events["selective_watch"] if watch["responses"]):
+        first, last = ([int(sequence) for sequence in watch["responses"][index]["sequences"]] for index in (0, -1))
+        commits = [commit for response in watch["responses"] for commit in response.get("commits", [])]
+        for shard, (start, end) in enumerate(zip(first, last, strict=False)):
+            known = changes[watch["tenant"], shard]
+            between = known[bisect.bisect_left(known, (start + 1,)) : bisect.bisect_left(known, (end + 1,))]
+            expected = [change for change in between if change[1] in (watch["requestIds"] or [change[1]])]
+            actual = [
+                (get_number(commit, "sequence"), task["requestId"], task["revision"])
+                for commit in commits
+                if get_number(commit, "shard") == shard
+                for task in commit["tasks"]
+            ]
+            if actual != expected:
+                yield f"a watch of {watch['tenant']} on shard {shard} got {actual[:5]}, expected {expected[:5]}"
 
 
 def check_operator_writes(history: History) -> Violations:

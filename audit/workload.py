@@ -73,7 +73,7 @@ class Workload:
         actions += [self.read_cells, self.read_listing, self.write_register, self.read_register]
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
-        actions.append(self.submit_excessive_job)
+        actions += [self.submit_excessive_job] + [self.watch_selection] * 4
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
         for thread in self.observers + self.submitters:
             thread.daemon = True
@@ -102,6 +102,19 @@ class Workload:
             except CallError as error:
                 self.record_event("stream_error", method="WatchTasks", code=error.code, message=str(error))
                 time.sleep(0.1)
+
+    def watch_selection(self) -> None:
+        """Watches one tenant, or one recent task, for a few responses on each of two streams."""
+        tenant, request = self.requests[-1] if self.requests else (TENANTS[0], {"requestId": "none"})
+        selection = {"requestIds": self.random.choice([[], [request["requestId"]]])}
+        responses: list[Json] = []
+        try:
+            for _ in range(2):
+                watch = {"filter": selection, "cursor": responses[-1]["cursor"] if responses else ""}
+                for response in itertools.islice(self.client.read_stream(tenant, "TaskService/WatchTasks", watch), 6):
+                    responses.append(response)
+        finally:
+            self.record_event("selective_watch", tenant=tenant, **selection, responses=responses)
 
     def update_live_keys(self, commit: Json) -> None:
         for task in commit.get("tasks", []):
