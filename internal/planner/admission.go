@@ -33,6 +33,9 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
 		return refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
 	}
+	if command.MayHaveOtherOwner && p.state.IsReconciling() {
+		return refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
+	}
 	if command.ForwardTo != nil {
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}

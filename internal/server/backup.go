@@ -2,11 +2,14 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"slices"
+	"strconv"
 
+	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -26,6 +29,7 @@ const backupMessageBytes = 256 << 10
 type backupService struct {
 	umbrav1.UnimplementedBackupServiceServer
 	*Server
+	finishes singleflight.Group
 }
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {
@@ -100,19 +104,41 @@ func (s *backupService) GetRestore(ctx context.Context, _ *umbrav1.GetRestoreReq
 	return &umbrav1.GetRestoreResponse{Reports: reports}, err
 }
 
+// FinishRestore outlasts its caller, because the repair of a long history may take longer than a client waits.
 func (s *backupService) FinishRestore(ctx context.Context, request *umbrav1.FinishRestoreRequest) (*umbrav1.FinishRestoreResponse, error) {
-	err := forEachShard(s.loadView().shardCount, func(shardID uint32) error {
-		_, err := s.execute(ctx, shardID, &ledgerpb.Command{
-			Audit: getCaller(ctx).newAuditRecord(""),
-			Kind:  &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: request.Force}},
-		})
-		return err
-	})
-	if err != nil {
-		return nil, err
+	audit := getCaller(ctx).newAuditRecord("")
+	select {
+	case result := <-s.finishes.DoChan(strconv.FormatBool(request.Force), func() (any, error) { return nil, s.finishRestore(s.lifetime, audit, request.Force) }):
+		if result.Err != nil {
+			return nil, result.Err
+		}
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	reports, err := s.listRestoreReports(ctx)
 	return &umbrav1.FinishRestoreResponse{Reports: reports}, err
+}
+
+func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord, isForced bool) error {
+	reports, err := s.listRestoreReports(ctx)
+	if err != nil {
+		return err
+	}
+	var shards []uint32
+	for _, report := range reports {
+		if report.FinishTime == nil {
+			shards = append(shards, report.Shard)
+		}
+	}
+	if err := s.repairEveryPointer(ctx, shards); err != nil {
+		return err
+	}
+	for _, shardID := range shards {
+		command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: isForced}}}
+		_, shardErr := s.execute(ctx, shardID, command)
+		err = cmp.Or(err, shardErr)
+	}
+	return err
 }
 
 func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {

@@ -11,11 +11,13 @@
 //   - restore.go and recovery.go run on a stopped server.
 //
 // Admission of a call
-//   - interceptor.go applies access.go (who may call what) and tenant_limits.go.
+//   - interceptor.go applies access.go (who may call what), tenant_limits.go
+//     and submission_gate.go.
 //
 // Reaching the shards
 //   - ledger.go runs commands and queries; paging.go merges the shards' pages.
-//   - routing.go selects a task's shard; slots.go moves home slots.
+//   - routing.go selects a task's shard; slots.go moves home slots;
+//     pointer_repair.go restores the pointers that a restored shard lacks.
 //   - directory.go keeps this server's copy of the cluster directory current.
 //
 // The tenants' API

@@ -28,6 +28,7 @@ var (
 		ledgerpb.Refusal_REFUSAL_CONFLICT:            codes.Aborted,
 		ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES: codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_STALE_ROUTE:         codes.Unavailable,
+		ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN:   codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_EXHAUSTED:           codes.ResourceExhausted,
 	}
 )

@@ -2,6 +2,7 @@ package server
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -119,5 +120,34 @@ func TestRevocationAfterARestoreCoversCertificatesThatTheBackupLacks(t *testing.
 	requireValue(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
 	if !c.nodes["s0"].server.loadView().IsRevoked(agent.Identity()) {
 		t.Errorf("the certificate of generation %d is still valid", agent.Identity().Generation)
+	}
+}
+
+func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
+	c.publishCells("p0", "p1")
+	home, oldData := c.nodes["s0"].config, t.TempDir()
+	c.killServer("s0")
+	requireCode(t, codes.OK, os.CopyFS(oldData, os.DirFS(home.DataDirectory)))
+	c.startServer("s0")
+	const taskCount = 4 * importPageSize
+	var requests []*umbrav1.SubmitTaskRequest
+	for index := range taskCount {
+		requests = append(requests, &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprint("task-", index), Spec: newTestSpec(10, "p1")})
+	}
+	requireValue(c.tenant.SubmitMany(ctx, requests))
+	c.destroyServer("s0")
+	requireCode(t, codes.OK, errors.Join(os.CopyFS(home.DataDirectory, os.DirFS(oldData)), RecoverShard(ctx, home, 0)))
+	c.startServer("s0")
+
+	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, c.findRequestID(0), newTestSpec(10, "p0"))))
+	requireValue(c.tenant.Submit(ctx, "new", newTestSpec(10, "p0")))
+	requireValue(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{}))
+	for _, request := range requests {
+		requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
+	}
+	if listedCount := len(collectAll(c.tenant.ListTasks(ctx, nil))); listedCount != taskCount+1 {
+		t.Errorf("%d tasks are listed, expected %d", listedCount, taskCount+1)
 	}
 }

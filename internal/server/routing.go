@@ -95,6 +95,7 @@ func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand, 
 	if current.shardCount == 1 {
 		return
 	}
+	submit.MayHaveOtherOwner = true
 	eligible := current.listEligibleShards(submit.Spec)
 	if len(eligible) == 0 {
 		return

@@ -66,9 +66,17 @@ func (s *Server) importPage(ctx context.Context, current *view, previousHome uin
 	if err != nil {
 		return nil, err
 	}
+	if err := s.importTasks(ctx, current, previousHome, page.Tasks); err != nil {
+		return nil, err
+	}
+	return page.NextPageToken, nil
+}
+
+// importTasks gives the home of each of source's tasks and pointers a pointer to its owner.
+func (s *Server) importTasks(ctx context.Context, current *view, source uint32, tasks []*ledgerpb.Task) error {
 	commands := map[uint32][]*ledgerpb.Command{}
-	for _, task := range page.Tasks {
-		owner := previousHome
+	for _, task := range tasks {
+		owner := source
 		if isPointer(task) {
 			owner = task.OwnerShard
 		}
@@ -80,16 +88,16 @@ func (s *Server) importPage(ctx context.Context, current *view, previousHome uin
 	for home, batch := range commands {
 		results, err := s.executeBatch(ctx, home, batch)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, result := range results {
 			// A home that has the request ID with another spec has it all the same.
 			if err := convertRefusal(result); err != nil && status.Code(err) != codes.AlreadyExists {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return page.NextPageToken, nil
+	return nil
 }
 
 // queryBehindFence runs query on a state of shard whose slot fence is at least version.

@@ -270,7 +270,7 @@ func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submis
 	shard := batch[0].destination.Current
 	results, err := s.executeAtDestination(ctx, current, batch)
 	finished := batch[:0]
-	var forwarded, misrouted []*submission
+	var forwarded, misrouted, uncertain []*submission
 	for index, entry := range batch {
 		if entry.err = err; err == nil {
 			s.recordResult(ctx, shard, entry, results[index])
@@ -283,6 +283,8 @@ func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submis
 		case err == nil && results[index].Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
 			entry.submit = copyWithoutRoute(entry.submit)
 			misrouted = append(misrouted, entry)
+		case err == nil && results[index].Refusal == ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN:
+			uncertain = append(uncertain, entry)
 		default:
 			finished = append(finished, entry)
 		}
@@ -291,6 +293,7 @@ func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submis
 		finish(finished)
 	}
 	s.executeSubmissions(ctx, current, forwarded, finish)
+	s.submitAfterSearch(ctx, current, uncertain, finish)
 	switch {
 	case len(misrouted) == 0:
 	case s.refreshSlotTable(ctx, current.SlotTableVersion) != nil:

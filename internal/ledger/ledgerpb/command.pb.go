@@ -45,21 +45,24 @@ const (
 	Refusal_REFUSAL_INTERNAL Refusal = 8
 	// The command was routed by a slot table older than the shard's slot fence.
 	Refusal_REFUSAL_STALE_ROUTE Refusal = 9
+	// The shard is being restored, so it may have lost its pointer to the request's owner.
+	Refusal_REFUSAL_POINTER_UNCERTAIN Refusal = 10
 )
 
 // Enum value maps for Refusal.
 var (
 	Refusal_name = map[int32]string{
-		0: "REFUSAL_NONE",
-		1: "REFUSAL_NOT_FOUND",
-		2: "REFUSAL_ALREADY_EXISTS",
-		3: "REFUSAL_WRONG_STATE",
-		4: "REFUSAL_STALE_EPOCH",
-		5: "REFUSAL_CONFLICT",
-		6: "REFUSAL_INSUFFICIENT_COPIES",
-		7: "REFUSAL_EXHAUSTED",
-		8: "REFUSAL_INTERNAL",
-		9: "REFUSAL_STALE_ROUTE",
+		0:  "REFUSAL_NONE",
+		1:  "REFUSAL_NOT_FOUND",
+		2:  "REFUSAL_ALREADY_EXISTS",
+		3:  "REFUSAL_WRONG_STATE",
+		4:  "REFUSAL_STALE_EPOCH",
+		5:  "REFUSAL_CONFLICT",
+		6:  "REFUSAL_INSUFFICIENT_COPIES",
+		7:  "REFUSAL_EXHAUSTED",
+		8:  "REFUSAL_INTERNAL",
+		9:  "REFUSAL_STALE_ROUTE",
+		10: "REFUSAL_POINTER_UNCERTAIN",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -72,6 +75,7 @@ var (
 		"REFUSAL_EXHAUSTED":           7,
 		"REFUSAL_INTERNAL":            8,
 		"REFUSAL_STALE_ROUTE":         9,
+		"REFUSAL_POINTER_UNCERTAIN":   10,
 	}
 )
 
@@ -469,9 +473,11 @@ type SubmitCommand struct {
 	// The version of the slot table by which the command was routed.
 	SlotTableVersion uint64 `protobuf:"varint,6,opt,name=slot_table_version,json=slotTableVersion,proto3" json:"slot_table_version,omitempty"`
 	// The request's owner is settled: forward_to, or else this shard. A pointer here that names another is obsolete.
-	HasOwner      bool `protobuf:"varint,7,opt,name=has_owner,json=hasOwner,proto3" json:"has_owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasOwner bool `protobuf:"varint,7,opt,name=has_owner,json=hasOwner,proto3" json:"has_owner,omitempty"`
+	// Other shards exist, and have not been searched for the request.
+	MayHaveOtherOwner bool `protobuf:"varint,8,opt,name=may_have_other_owner,json=mayHaveOtherOwner,proto3" json:"may_have_other_owner,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitCommand) Reset() {
@@ -549,6 +555,13 @@ func (x *SubmitCommand) GetSlotTableVersion() uint64 {
 func (x *SubmitCommand) GetHasOwner() bool {
 	if x != nil {
 		return x.HasOwner
+	}
+	return false
+}
+
+func (x *SubmitCommand) GetMayHaveOtherOwner() bool {
+	if x != nil {
+		return x.MayHaveOtherOwner
 	}
 	return false
 }
@@ -1200,7 +1213,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xa2\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xd3\x02\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1211,7 +1224,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\voverflow_to\x18\x05 \x01(\rH\x01R\n" +
 	"overflowTo\x88\x01\x01\x12,\n" +
 	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersion\x12\x1b\n" +
-	"\thas_owner\x18\a \x01(\bR\bhasOwnerB\r\n" +
+	"\thas_owner\x18\a \x01(\bR\bhasOwner\x12/\n" +
+	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwnerB\r\n" +
 	"\v_forward_toB\x0e\n" +
 	"\f_overflow_to\"U\n" +
 	"\x0eApproveCommand\x12'\n" +
@@ -1250,7 +1264,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
-	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object*\xfd\x01\n" +
+	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object*\x9c\x02\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1261,7 +1275,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x1bREFUSAL_INSUFFICIENT_COPIES\x10\x06\x12\x15\n" +
 	"\x11REFUSAL_EXHAUSTED\x10\a\x12\x14\n" +
 	"\x10REFUSAL_INTERNAL\x10\b\x12\x17\n" +
-	"\x13REFUSAL_STALE_ROUTE\x10\tB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x13REFUSAL_STALE_ROUTE\x10\t\x12\x1d\n" +
+	"\x19REFUSAL_POINTER_UNCERTAIN\x10\n" +
+	"B:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once

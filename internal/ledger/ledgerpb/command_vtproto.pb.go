@@ -487,6 +487,16 @@ func (m *SubmitCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveOtherOwner {
+		i--
+		if m.MayHaveOtherOwner {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasOwner {
 		i--
 		if m.HasOwner {
@@ -1409,6 +1419,9 @@ func (m *SubmitCommand) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotTableVersion))
 	}
 	if m.HasOwner {
+		n += 2
+	}
+	if m.MayHaveOtherOwner {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2667,6 +2680,26 @@ func (m *SubmitCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOwner = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveOtherOwner", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveOtherOwner = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
