@@ -63,7 +63,7 @@ default is now one run for every two cores, and half of the short runs moved to 
 
 All passed, on a shared machine with load averages of 100 to 180: the 8 short runs on one or two shards and again on three, the 45
 handoff runs, and 8 random runs with a new seed (commit `8c4cfdb` or within minutes of it). The two 10-minute link outages and the two
-1-minute quorum outages passed on commits up to half an hour older. Chunks corrupted in transit, overload and a stalled watcher have no fault run here.
+1-minute quorum outages passed on commits up to half an hour older.
 
 ## Separate machines
 
@@ -81,5 +81,51 @@ Commit `7b8c11f`; 12 virtual machines. Five servers on three sites, 20, 60 and 8
 
 There was no violation and no anomaly in 154,797 calls and 266,643 commits. All 72,092 requests were answered, and goodput was 0.927. The 69 jobs
 moved in 2.4 s, with a server and a platform already gone; no fault began during those seconds. The 32 canary jobs of the two platforms succeeded. The only elections were the three that the faults
-forced. Before the first fault, p50 was 45 ms and p99 221 ms; that tail was not investigated. After the total power loss, the election took 2.7 s.
+forced. Before the first fault, p50 was 45 ms and p99 221 ms; the next run explains that tail. After the total power loss, the election took 2.7 s.
 88 jobs of the destroyed platform were still waiting out its grace period at the end.
+
+## Separate machines, with every fault inside an evacuation
+
+The first run's evacuation lasted 2.4 s and met no fault. The second has 60 jobs of 20 MB without an earlier copy, which need 96 s of a 100 Mb/s backplane.
+Commit `895f614`; 11 virtual machines; the same sites; 640 agent processes on five machines; 240 s of the wave (seed 41).
+
+| Time (s) | Fault |
+| --- | --- |
+| 40 to 153 | The first cell, with 71 jobs, is evacuated |
+| 40 to 47 | Power loss of the leader |
+| 57, 61 | The leader is destroyed, then a platform's machine |
+| 75 to 122 | A second cell, with 48 jobs, is evacuated |
+| 79 to 84 | Power loss of two platforms, the second cell's among them |
+| 93 to 98 | Power loss of all four remaining servers |
+| 113 to 125 | The leader is partitioned |
+
+There was no violation and no anomaly in 185,808 calls and 324,695 commits. All 86,522 requests were answered, goodput was 0.923, all 119 jobs left their
+cells with their state, and all 122 canary jobs succeeded. Jobs on the second cell that had not moved yet restarted there after the power loss, and then moved.
+The longest gap in answers was 8.1 s, across the total power loss; 2.1 s of it passed between the servers' start and their election. A job that was paused for its handoff at that moment waited 9.1 s.
+
+**The tail before the first fault** was the workload's own start: it submits 122 canary jobs in the same millisecond, on connections that have
+just been opened. Over the first 19 s, p99 was 176 ms; without the first 0.5 s it was 55 ms, with a median of 44 ms, which is the two round trips. The earlier run
+had 92 such jobs and 221 ms over the same 19 s. Its history was not kept, so that is an inference.
+
+## Runs that were missing
+
+| Run | Design | Found |
+| --- | --- | --- |
+| Overload | See [overload.md](overload.md) | A collapse to 6% of the capacity |
+| Chunks corrupted in transit | Below TLS, damage only breaks the connection. It is injected above, where only a digest can reveal it. | Nothing |
+| A really full disk | A tmpfs for each process, in a user namespace. Filling 256 MB took 7 s on a loaded host and made the faults late, so the file system is shrunk to its content instead. | The log is preallocated, so a leader with a full disk goes on for a while. A server that starts without space exits in Pebble, and works after the next start. |
+| Stalled and moving watchers | Numbered tasks, so any gap or repetition shows at once | Nothing |
+| Reordered publications | Each sequence number has a lower limit, so an old one that took effect would raise it | Nothing |
+
+## The evacuation tests, strict again
+
+Two assertions had failed on a starved host, and had been loosened.
+
+- **Jobs ended on the failing cell before their move.** The source now loses its power at 10 s, before any job can end. On a normal host it is empty by
+  then; on a slow one the jobs wait there, and can succeed only after a move. The run ends when every task has, with a timeout of 120 s.
+- **Jobs that rewrite all their state sent 1.6 times its size, against a limit of 1.5.** That came back at a load average of 260 (1.62 times), and the history
+  shows why. The planner lengthens their checkpoint interval, so they rewrite their state in seconds, and a pre-copy that should take 0.2 s is worth it. It took up to 3 s.
+  No real-time form of that limit is independent of the host. The default suite holds it in the simulation, which got a link with a rate for this (0.91 to 1.17 times over 20 seeds).
+
+With `-faults.long`, the cases run exactly as at first: without the cut, with their fixed ends, and with the limit of 1.5 on real processes. An independent
+review asked for that, and for the default form to check that the degradation, not the cut, caused each move.

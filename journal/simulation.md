@@ -72,3 +72,14 @@ Removing only the ledger's budget recheck changes nothing in the simulation, bec
 overcommits; only the ledger's own test catches it. A second mutation also removes shedding, to show that the
 simulation's check can fail. Without `fsync`, the simulation reports lost liveness before lost data: the replicas
 see their logs as corrupt, and refuse to elect a leader.
+
+## Moving slots and watches
+
+The first version had two shards in a fifth of the seeds, with fixed homes and pointers only for pinned tasks. It now has up to three, overflow, a table of
+three slots that move as often as twice a second, and servers that use a table of any age or fail between a pointer and its task. The servers' routing is a model, written from their code.
+
+Against the first version of slot moves, 7 of 2,000 seeds ended with a request ID that nobody could use: a pointer whose task was never decided
+was not imported when the new home was its owner, and that home then forwarded the retry to a shard with a pointer back. The same fault had been found by
+reading, and was fixed minutes earlier. With the fix, those seeds pass. The quick set of 200 had not met it.
+
+Overload was left out: the planner takes no virtual time, so only the bounds of its queues would be tested, which the shard's own tests do.

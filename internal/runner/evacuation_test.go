@@ -6,6 +6,7 @@ import (
 	"sync"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/history"
 	"github.com/kobalt-orbital/umbra/internal/report"
@@ -24,6 +25,8 @@ const (
 // 5 MB/s. It passes without a finding, and with every task succeeded.
 type checkpointRun struct {
 	name   string
+	// endSeconds is by when a host that is not starved has finished every task. Only -faults.long requires that.
+	endSeconds float64
 	events []scenario.Event
 	check  func(t *testing.T, result *report.Report, tasks []report.TaskLine)
 }
@@ -31,7 +34,12 @@ type checkpointRun struct {
 func (r checkpointRun) execute(t *testing.T) {
 	shape := devcluster.NewShape(3, 2)
 	shape.Fleet.BackplaneBitsPerSecond = 40e6
-	result, directory := runScenario(t, Options{Shape: shape, EndsWhenIdle: true}, sortEvents(append(r.events, &scenario.End{Header: atSecond(timeoutSeconds)})))
+	endSeconds := r.endSeconds
+	if !*longFlag {
+		endSeconds = timeoutSeconds
+	}
+	options := Options{Shape: shape, EndsWhenIdle: !*longFlag, OnRecord: newMoveChecker(t)}
+	result, directory := runScenario(t, options, sortEvents(append(r.events, &scenario.End{Header: atSecond(endSeconds)})))
 	if len(result.FindingCounts) > 0 {
 		t.Errorf("findings = %v, expected none", result.FindingCounts)
 	}
@@ -42,6 +50,25 @@ func (r checkpointRun) execute(t *testing.T) {
 		}
 	}
 	r.check(t, result, tasks)
+}
+
+// newMoveChecker returns a function that fails the test if a job's first move has another cause than the degradation.
+func newMoveChecker(t *testing.T) func(history.Record) {
+	var movedTasks sync.Map
+	return func(record history.Record) {
+		if record.Commit == nil {
+			return
+		}
+		for _, task := range record.Commit.Tasks {
+			if task.MoveCount == 0 {
+				continue
+			}
+			expected := umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED.String()
+			if _, hasMoved := movedTasks.LoadOrStore(task.TaskKey, true); !hasMoved && task.Decision.Reason != expected {
+				t.Errorf("task %s moved with the reason %s, expected %s", task.RequestID, task.Decision.Reason, expected)
+			}
+		}
+	}
 }
 
 // newSourceJobs returns jobs of 100 W on sourceCell that take no periodic checkpoint.
@@ -73,8 +100,11 @@ func newDegradation() []scenario.Event {
 }
 
 // newEvacuation degrades sourceCell, and takes its power away before a job of 12 s can end there.
-// However late the moves are, a job can then succeed only after one.
+// However late the moves are, a job can then succeed only after one. With -faults.long the moves must be in time.
 func newEvacuation() []scenario.Event {
+	if *longFlag {
+		return newDegradation()
+	}
 	return append(newDegradation(), newPowerStep(10, 0, sourceCell))
 }
 
@@ -93,15 +123,15 @@ func TestCheckpointPlane(t *testing.T) {
 	t.Parallel()
 	hotCells := []string{"p0-c1", "p1-c1", "p2-c0", "p2-c1"}
 	runs := []checkpointRun{{
-		name: "fleet_is_full", check: expectAllSavedWithoutDisplacement,
+		name: "fleet_is_full", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
 		events: slices.Concat(newFillers(14, append(hotCells, coolCell)...), newSourceJobs(12), newEvacuation()),
 	}, {
-		name: "only_cool_receiver_fails", check: expectAllSavedWithoutDisplacement,
+		name: "only_cool_receiver_fails", endSeconds: 32, check: expectAllSavedWithoutDisplacement,
 		events: slices.Concat(newFillers(14, hotCells...), newSourceJobs(16), newEvacuation(), []scenario.Event{
 			&scenario.Fault{Header: atSecond(1), Action: kill, Target: coolCell, AtStep: scenario.StepReserved},
 		}),
 	}, {
-		name: "jobs_rewrite_all_state",
+		name: "jobs_rewrite_all_state", endSeconds: 24,
 		events: slices.Concat(newEvacuation(), newSourceJobs(12, func(job *scenario.Submit) {
 			job.DirtyFraction, job.CheckpointIntervalSeconds = new(1.0), 0.1
 		})),
@@ -114,7 +144,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name: "source_dies_half_way",
+		name: "source_dies_half_way", endSeconds: 30,
 		events: slices.Concat(newSourceJobs(8), newDegradation(), []scenario.Event{
 			&scenario.Fault{Header: atSecond(1), Action: kill, Target: sourceCell, AtStep: scenario.StepStarted},
 		}),
@@ -124,7 +154,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name:   "disk_stays_full",
+		name:   "disk_stays_full", endSeconds: 18,
 		events: append(newSourceJobs(4), &scenario.Fault{Header: atSecond(0), Action: fullDisk, Target: sourceCell}),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			if !slices.ContainsFunc(tasks, func(task report.TaskLine) bool { return task.DecisionCount > 1 }) {
@@ -132,7 +162,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name:   "exits_survive_outage_and_restart",
+		name:   "exits_survive_outage_and_restart", endSeconds: 24,
 		events: append(newSourceJobs(3), newFault(2, isolate, "p0", 14), newFault(12, kill, sourceCell, 5)),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			for _, task := range tasks {
