@@ -76,19 +76,14 @@ func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {
 // TaskCount returns the number of unfinished tasks.
 func (s *State) TaskCount() int { return s.tasks.byID.Count() }
 
-// ScanTasks yields the unfinished tasks in order of id, and decodes one at a time. The state must not change meanwhile.
-func (s *State) ScanTasks() iter.Seq[*ledgerpb.Task] {
-	return func(yield func(*ledgerpb.Task) bool) {
-		for _, id := range s.tasks.listIDs() {
-			if !yield(s.tasks.peek(id)) {
-				return
-			}
-		}
+// Tasks returns the unfinished tasks in order of id. It decodes and sorts them on each call.
+func (s *State) Tasks() []*ledgerpb.Task {
+	tasks := make([]*ledgerpb.Task, 0, s.TaskCount())
+	for _, id := range s.tasks.listIDs() {
+		tasks = append(tasks, s.tasks.peek(id))
 	}
+	return tasks
 }
-
-// Tasks returns what ScanTasks yields.
-func (s *State) Tasks() []*ledgerpb.Task { return slices.Collect(s.ScanTasks()) }
 
 // Object returns the object with the given id, or nil.
 func (s *State) Object(id uint64) *ledgerpb.Object { return s.objects[id] }

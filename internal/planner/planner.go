@@ -68,26 +68,30 @@ type scratch struct {
 func New(state *ledger.State) *Planner {
 	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
 	p.custodian = newCustodian(p)
-	cells, objects := &ledger.Change{}, &ledger.Change{}
+	existing := &ledger.Change{}
 	for cell := range state.Cells("") {
-		cells.Cells = append(cells.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
+		existing.Cells = append(existing.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
 	}
-	p.Observe(cells)
-	for task := range state.ScanTasks() {
-		p.Observe(&ledger.Change{Tasks: []ledger.Replacement[ledgerpb.Task]{{New: task}}})
+	for _, task := range state.Tasks() {
+		existing.Tasks = append(existing.Tasks, ledger.Replacement[ledgerpb.Task]{New: task})
 	}
 	for _, object := range state.Objects() {
-		objects.Objects = append(objects.Objects, ledger.Replacement[ledgerpb.Object]{New: object})
+		existing.Objects = append(existing.Objects, ledger.Replacement[ledgerpb.Object]{New: object})
 	}
-	p.Observe(objects)
-	// The last leader may have left any object in need of repair.
-	for _, object := range objects.Objects {
-		p.custodian.repairs.schedule(object.New.Id, 0)
-	}
+	p.ObserveLoaded(existing)
 	return p
 }
 
-// Observe updates the indexes after the caller has applied, reverted or loaded
+// ObserveLoaded is Observe for the result of ledger.State.Load. A task must be loaded with or before its object.
+func (p *Planner) ObserveLoaded(change *ledger.Change) {
+	p.Observe(change)
+	// The last leader may have left any object in need of repair.
+	for _, object := range change.Objects {
+		p.custodian.repairs.schedule(object.New.Id, 0)
+	}
+}
+
+// Observe updates the indexes after the caller has applied or reverted
 // change. The planner observes the changes of Execute and Tick by itself.
 func (p *Planner) Observe(change *ledger.Change) {
 	for _, cell := range change.Cells {

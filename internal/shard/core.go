@@ -212,15 +212,18 @@ func (c *Core) countUncommitted() int { return int(c.state.Sequence() - c.commit
 func (c *Core) countUnwritten() int { return int(c.committedSequence - c.store.WrittenSequence()) }
 
 func (c *Core) loadState() error {
-	c.state, c.planner = ledger.NewState(), nil
+	c.state = ledger.NewState()
+	c.planner = planner.New(c.state)
 	c.sessions = newSessionTable()
 	position, err := c.store.Load(func(records *ledgerpb.Transaction) {
-		c.sessions.publishChange(c.state, c.state.Load(records))
+		c.prefetchTasks(records.Tasks)
+		change := c.state.Load(records)
+		c.planner.ObserveLoaded(change)
+		c.sessions.publishChange(c.state, change)
 	})
 	if err != nil {
 		return fmt.Errorf("load live records: %w", err)
 	}
-	c.planner = planner.New(c.state)
 	c.applied, c.committedSequence = position, c.state.Sequence()
 	c.finished = newFinishedTasks(c.committedSequence)
 	return nil

@@ -10,11 +10,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// loadChunkRecords is the number of tasks or objects in one transaction of Load.
-const loadChunkRecords = 1024
+// loadChunkRecords is the number of tasks or objects in one transaction of Load. So many fit in a core's cache.
+const loadChunkRecords = 128
 
-// Load passes every live record to visit, in an order that ledger.State.Load
-// accepts, and returns the log position that they reflect. It reads no history.
+// Load passes every live record to visit, cells before tasks before objects,
+// and returns the log position that they reflect. It reads no history.
 // Nothing may have been appended since Open or InstallSnapshot.
 func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
 	progress, err := s.readProgress()
@@ -37,8 +37,8 @@ func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, err
 	}
 	visitChunk(first)
 	return getPosition(progress), errors.Join(
-		scanChunks(s, tableObjects, func(objects []*ledgerpb.Object) { visitChunk(&ledgerpb.Transaction{Objects: objects}) }),
 		scanChunks(s, tableLiveTasks, func(tasks []*ledgerpb.Task) { visitChunk(&ledgerpb.Transaction{Tasks: tasks}) }),
+		scanChunks(s, tableObjects, func(objects []*ledgerpb.Object) { visitChunk(&ledgerpb.Transaction{Objects: objects}) }),
 	)
 }
 
@@ -48,7 +48,7 @@ func scanChunks[R any, M message[R]](s *Store, table byte, visit func([]M)) (err
 		records []M
 		err     error
 	}
-	chunks := make(chan chan chunk, runtime.GOMAXPROCS(0))
+	chunks := make(chan chan chunk, 8*runtime.GOMAXPROCS(0))
 	startDecoding := func(rows []row, scanErr error) {
 		result := make(chan chunk, 1)
 		chunks <- result
