@@ -37,3 +37,21 @@ The model takes the dirty share as fixed however long the interval is, as a job 
 behaves. A job that rewrites at a constant rate gains nothing from a longer interval until it rewrites
 everything, so for such jobs these figures are too good. The synthetic driver first used the requested
 interval for its rate while the planner charged the granted one; both now use the granted one.
+
+## How far from the best possible
+
+At 60 jobs a cell only 44% of the jobs had a checkpoint, which looked like a fault of the policy. A bound says
+otherwise. Give a byte a price, let each job take the number of evenly spaced checkpoints that saves the most run
+time net of that price, or none, and lower the price until the backplanes are full. With perfect knowledge and 100%
+use, that covers 53% of the jobs and loses 72 minutes. At 10 jobs a cell and 57% use it loses 19 minutes, where the
+policy lost 21. So the choice of jobs was nearly right, and the gain was in the unused bandwidth: equal shares of
+2/(n + 8) settle at two thirds of the pool.
+
+| Share of what is free | First copy, in shares | Pools | 60 jobs: covered | loss | use | 10 jobs: loss | use |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 2/(n + 8) | 4 | 75% + 15% | 44% | 109 | 62% | 21 | 57% |
+| 8/(n + 32) | 4 | 75% + 15% | 46% | 103 | 70% | 20 | 68% |
+| **8/(n + 32) (chosen)** | **3** | **80% + 10%** | **48%** | **98** | **75%** | **18** | **72%** |
+| 16/(n + 64) | 3 | 80% + 10% | 47% | 100 | 77% | 26 | 75% |
+
+A job that gets no periodic checkpoint now has that listed as a change, also if it requested no interval.

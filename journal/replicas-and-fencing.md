@@ -51,3 +51,19 @@ Worked by hand for 60 jobs of 20 MB, 10% dirty, at 100 Mb/s:
 | A share in proportion to power | Always fair, but a 25 W job on an otherwise idle platform gets one checkpoint in about 1,100 s. |
 | First come, up to half of the link | At a requested 10 s, half of the jobs get it and the rest fall to the floor. |
 | 2/(n + 8) of what is free, with a power-proportional floor (chosen) | All 60 get a requested 30 s. At a requested 10 s about half get it, and the interval then grows gradually to about a minute. |
+
+The factors were raised later; see [checkpoint-age.md](checkpoint-age.md).
+
+## Small shards
+
+Two behaviors looked like faults, and were kept. A shard of three cells acknowledges two copies once one is lost;
+requiring three would stop every job with data from finishing until an operator acts, and the ledger still refuses
+when most cells are lost. And on two platforms, one's link outage holds up the other's commits for the grace period.
+The alternative is to acknowledge copies on one platform although the shard has two, which breaks the promise exactly
+when it is needed. The jobs run on meanwhile, and their exits are credited with their true times.
+
+## A record must stay small
+
+A checkpoint listed all its new outputs, up to 3.3 MB, and every later revision of the task repeated the list. A cut
+of a cell with 22 such jobs made a transaction of 72 MB, which no leader could propose. The result tree's digest
+already commits every output, so the record now lists the last 64. Job events still carry all, for the checker.

@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -38,7 +38,7 @@ type diskIdentity struct {
 }
 
 func openDataDirectory(path string) (*dataDirectory, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.CreateDirectory(path); err != nil {
 		return nil, err
 	}
 	lock, err := os.Open(path)
@@ -78,7 +78,7 @@ func loadDiskID(path string) (uint64, error) {
 	if encoded, err = json.Marshal(identity); err != nil {
 		return 0, err
 	}
-	return identity.DiskID, pki.WriteSecretFile(path, encoded)
+	return identity.DiskID, durable.WriteFile(path, encoded, 0o600)
 }
 
 // measureCapacity returns the default storage and memory of a cell.

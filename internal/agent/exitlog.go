@@ -15,9 +15,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/pki"
 )
 
 const (
@@ -176,7 +176,7 @@ func (l *exitLog) flush(minAge time.Duration) error {
 	l.injector.DelaySync()
 	var err error
 	if isRewrite {
-		recordCount, err = 0, pki.WriteSecretFile(l.path, append([]byte(exitLogHeader), encoded...))
+		recordCount, err = 0, durable.WriteFile(l.path, append([]byte(exitLogHeader), encoded...), 0o600)
 	} else {
 		err = appendAndSync(l.path, encoded)
 	}

@@ -208,23 +208,8 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 	if result.Outputs, err = w.instance.Pause(ctx, operation.WorkDone); err != nil {
 		return err
 	}
-	request := checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result, OnRead: resume}
-	if task.Spec.Exec != nil {
-		request.MaxBytes = maxInflation*task.Spec.StateBytes + maxResultBytes
-	}
-	cooperating, isCooperating := w.instance.(driver.Cooperating)
-	if isCooperating && cooperating.MustRestart() {
-		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
-	}
-	savedWork := operation.WorkDone
-	switch {
-	case operation.Purpose == core.PurposeResult:
-	case isCooperating && !cooperating.IsStateConsistent():
-		request.RepeatStateOf, savedWork = new(w.resumePoint), w.resumeWork
-	default:
-		request.State = w.state
-	}
-	if isPrecopy {
+	request, savedWork := w.planCapture(operation)
+	if request.OnRead = resume; isPrecopy {
 		resume()
 	} else if request.Metadata, err = json.Marshal(snapshotLabel{
 		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: savedWork, OutputCount: operation.OutputCount + uint64(len(result.Outputs)),
@@ -243,6 +228,27 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	result.Content = describeSnapshot(snapshot)
 	return nil
+}
+
+// planCapture chooses the trees to capture of a paused instance, and returns the work that their state covers.
+func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.CaptureRequest, savedWork int64) {
+	request = checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result}
+	if spec := operation.Task.Spec; spec.Exec != nil {
+		request.MaxBytes = maxInflation*spec.StateBytes + maxResultBytes
+	}
+	cooperating, isCooperating := w.instance.(driver.Cooperating)
+	if isCooperating && cooperating.MustRestart() {
+		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0
+	}
+	switch {
+	case operation.Purpose == core.PurposeResult:
+	case isCooperating && !cooperating.IsStateConsistent():
+		request.RepeatStateOf = new(w.resumePoint)
+		return request, w.resumeWork
+	default:
+		request.State = w.state
+	}
+	return request, operation.WorkDone
 }
 
 func (w *workspace) remove(keepsLogs bool) (err error) {

@@ -61,7 +61,6 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 		return Snapshot{}, err
 	}
 	defer o.close()
-	var trees [treeKindCount]*treeCapture
 	var manifests [treeKindCount]*pb.Manifest
 	var totalBytes int64
 	if request.RepeatStateOf != nil {
@@ -70,6 +69,7 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 			return Snapshot{}, err
 		}
 	}
+	var trees []*treeCapture
 	for kind, source := range []*Source{request.State, request.Result} {
 		if source == nil {
 			continue
@@ -79,30 +79,32 @@ func (s *Store) captureVersion(ctx context.Context, request CaptureRequest) (Sna
 			return Snapshot{}, err
 		}
 		defer root.Close()
-		if trees[kind], err = o.planCapture(ctx, source, root, TreeKind(kind)); err != nil {
+		tree, err := o.planCapture(ctx, source, root, TreeKind(kind))
+		if err != nil {
 			return Snapshot{}, err
 		}
-		totalBytes += trees[kind].dataBytes
+		trees, totalBytes = append(trees, tree), totalBytes+tree.dataBytes
 	}
 	w := o.newWriter(totalBytes)
 	defer w.close()
-	if err := w.requireChunks(ctx, listChunks(&record{manifests: manifests})); err != nil {
-		return Snapshot{}, err
-	}
+	return w.writeVersion(ctx, request, trees, manifests)
+}
+
+// writeVersion commits a version of trees and of manifests, which hold the trees that are already stored.
+func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees []*treeCapture, manifests [treeKindCount]*pb.Manifest) (Snapshot, error) {
+	err := w.requireChunks(ctx, listChunks(&record{manifests: manifests}))
 	quota := &byteQuota{limit: request.MaxBytes}
-	for kind, tree := range trees {
-		if tree == nil {
-			continue
-		}
+	for _, tree := range trees {
 		tree.writer, tree.quota = w, quota
-		if TreeKind(kind) == StateTree {
-			if err := tree.captureParts(ctx, request); err != nil {
-				return Snapshot{}, err
-			}
+		if err == nil && tree.kind == StateTree {
+			err = tree.captureParts(ctx, request)
 		}
-		if manifests[kind], err = tree.captureFiles(ctx); err != nil {
-			return Snapshot{}, err
+		if err == nil {
+			manifests[tree.kind], err = tree.captureFiles(ctx)
 		}
+	}
+	if err != nil {
+		return Snapshot{}, err
 	}
 	if request.OnRead != nil {
 		request.OnRead()
@@ -142,6 +144,7 @@ func (q *byteQuota) consume(size int) error {
 // treeCapture is the capture of one tree.
 type treeCapture struct {
 	*scan
+	kind      TreeKind
 	source    *Source
 	cache     *fileCache
 	chunkSize int64
@@ -160,7 +163,7 @@ func (o *object) planCapture(ctx context.Context, source *Source, root *os.Root,
 	if err != nil {
 		return nil, err
 	}
-	t := &treeCapture{scan: scanned, source: source, cache: source.getCache()}
+	t := &treeCapture{scan: scanned, kind: kind, source: source, cache: source.getCache()}
 	previousSize := t.cache.chunkSize
 	if previousSize == 0 {
 		previousSize = o.findLatestChunkSize(kind)
