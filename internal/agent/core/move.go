@@ -14,6 +14,8 @@ const (
 	maxPrecopyRounds = 3
 	// handoffBudget is the link time that the last delta should take at most.
 	handoffBudget = 200
+	// A state that takes smallStateLinkTime on the link is also hashed and restored within handoffBudget.
+	smallStateLinkTime = 40
 	// Up to maxAdmittedMoves transfer at once. The send limiter serves them in order,
 	// so the later ones only use the link while an earlier one's receiver cannot.
 	// A small move waits longer for disks than for the link, so more are admitted
@@ -134,13 +136,21 @@ func (c *Cell) admitMoves() {
 			c.admitMove(j, false)
 		} else if !c.isFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
 			m.unsentBytes = c.estimateUnsentBytes(j)
-			// A pre-copy is wasted on a job that rewrites its state about as fast as the link carries it.
-			if isPrecopy := 2*c.estimateRewrite(j, m.unsentBytes) <= m.unsentBytes; c.hasRoom(link, j, isPrecopy) {
+			if isPrecopy := c.needsPrecopy(j); c.hasRoom(link, j, isPrecopy) {
 				c.admitMove(j, isPrecopy)
 				link.addMove(j)
 			}
 		}
 	}
+}
+
+// needsPrecopy reports whether a pre-copy would shorten the pause much. It would not
+// for a job that rewrites its state about as fast as the link carries it, nor for a
+// small state of which the chain has most.
+func (c *Cell) needsPrecopy(j *job) bool {
+	unsentBytes, stateBytes := j.move.unsentBytes, j.task.Spec.StateBytes
+	isSmallAndWarm := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*unsentBytes <= stateBytes
+	return !isSmallAndWarm && 2*c.estimateRewrite(j, unsentBytes) <= unsentBytes
 }
 
 // linkUsage sums the moves that are capturing or sending.
@@ -151,7 +161,7 @@ type linkUsage struct {
 
 func (u *linkUsage) addMove(j *job) {
 	m := j.move
-	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && !m.isPaused {
+	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && (!m.isPaused || m.roundCount == 0) {
 		u.captureCount++
 	}
 	u.moveCount++

@@ -183,3 +183,14 @@ func TestLargePrecopyIsCapturedInPartsWithSequencesOfTheirOwn(t *testing.T) {
 		t.Errorf("capture = %+v, expected 16 parts up to sequence 16 along %v", capture, task.Move.Chain)
 	}
 }
+
+func TestSmallStateThatTheChainHoldsMovesWithoutPrecopy(t *testing.T) {
+	for rate, expected := range map[int64]core.Purpose{linkRate: core.PurposePrecopy, 25 * linkRate: core.PurposeHandoff} {
+		h := newHarness(t)
+		h.setReading(core.Reading{Power: 2_000 * watt, Heat: 2_000 * watt, LinkRate: rate})
+		task, _ := h.startJob(1, hour)
+		task.Checkpoint, task.Move = h.checkpoint().Checkpoint, newMove(7)
+		h.put(task, newObject(1, task.Checkpoint.Content))
+		h.capture(expected)
+	}
+}
