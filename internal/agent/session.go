@@ -26,11 +26,6 @@ const (
 	heartbeatSilence = 300
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
-	// A lost session is reopened after electionDelay and a random part of
-	// reconnectSpread, or the fleet's TLS handshakes would starve the election.
-	// A process with many cells is one of few, so it takes a smaller part.
-	electionDelay   = 100 * time.Millisecond
-	reconnectSpread = 600 * time.Millisecond
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// A batch ends with the item that takes it to maxBatchBytes.
@@ -48,9 +43,10 @@ type session struct {
 	cells []*cell
 	clock ledgerClock
 	// connection is the current one, or the last.
-	connection atomic.Pointer[grpc.ClientConn]
-	// isConnected holds once a leader has answered on the current stream.
-	isConnected bool
+	connection  atomic.Pointer[grpc.ClientConn]
+	reconnector *reconnector
+	// connectedAt is zero until a leader has answered on the current stream.
+	connectedAt time.Time
 	queued      signal
 	// sentAt is the time of the last request.
 	sentAt atomic.Int64
@@ -106,6 +102,7 @@ func (a *agent) startSessions() {
 		c.update(func(int64) { c.session = s })
 	}
 	for _, s := range sessions {
+		s.reconnector = newReconnector(a.chooseServer, len(s.cells))
 		a.goroutines.Go(s.run)
 	}
 }
@@ -132,38 +129,25 @@ func (a *agent) logConnectionFailure(failureCount int, message string, err error
 	}
 }
 
-// run follows redirects to the leader, and otherwise tries the servers in turn.
+// run keeps a stream open until the agent stops.
 func (s *session) run() {
 	a := s.agent
-	serverIndex, failureCount := rand.N(1<<16), 0
-	for address := a.chooseServer(serverIndex); ; {
+	for {
+		address := s.reconnector.address
 		redirect, err := s.runStream(address)
-		if s.isConnected {
-			s.isConnected, failureCount = false, 0
+		result := attemptResult{redirect: redirect, hasTimedOut: errors.Is(err, errServerSilent)}
+		if !s.connectedAt.IsZero() {
+			result.connectedTime, s.connectedAt, s.reconnector.failureCount = time.Since(s.connectedAt), time.Time{}, 0
 			for _, c := range s.cells {
 				c.update(c.core.EndSession)
 			}
-			sleep(a.ctx, electionDelay+rand.N(reconnectSpread)/time.Duration(len(s.cells)))
 		}
-		if a.ctx.Err() != nil {
-			return
-		} else if err != nil {
-			a.logConnectionFailure(failureCount, "session ended", fmt.Errorf("shard %d at %s: %w", s.shard, address, err))
+		if err != nil {
+			a.logConnectionFailure(s.reconnector.failureCount, "session ended", fmt.Errorf("shard %d at %s: %w", s.shard, address, err))
 		}
-		// Only a redirect from a server of the rotation is followed at once, so a cycle of them cannot spin.
-		if redirect != "" && redirect != address && (failureCount == 0 || address == a.chooseServer(serverIndex)) {
-			address = redirect
-			failureCount = max(failureCount, 1)
-			continue
-		}
-		if !sleep(a.ctx, computeRetryDelay(failureCount)) {
+		if !sleep(a.ctx, s.reconnector.planAttempt(result)) || a.ctx.Err() != nil {
 			return
 		}
-		failureCount++
-		if serverIndex++; a.chooseServer(serverIndex) == address {
-			serverIndex++
-		}
-		address = a.chooseServer(serverIndex)
 	}
 }
 
@@ -196,7 +180,9 @@ func (s *session) runStream(address string) (redirect string, err error) {
 			return "", errors.Join(context.Cause(ctx), err)
 		}
 		if response.LedgerTime != 0 {
-			s.isConnected = true
+			if s.connectedAt.IsZero() {
+				s.connectedAt, s.reconnector.shardCellCount = time.Now(), int(response.ShardCellCount)
+			}
 			s.applyResponse(ctx, response)
 		}
 		if response.Redirect != nil {

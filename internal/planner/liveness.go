@@ -20,6 +20,9 @@ const (
 	// massSilenceFactor lengthens the platform timeout while most platforms are
 	// silent, because the servers are then probably the ones cut off.
 	massSilenceFactor = 4
+	// So many silent cells on reachable platforms, if they are also a tenth of
+	// the shard, are more likely reconnecting than dead.
+	minReconnectingCells = 32
 	// recoveryMargin is the least slack with which a job leaves a silent platform to keep its deadline.
 	recoveryMargin = 10_000
 )
@@ -46,19 +49,29 @@ func (c *custodian) scanLiveness(now int64) {
 		// The leader itself was stalled, so the silence says nothing about the cells.
 		c.leaderSince = now
 	}
-	var silentPlatforms []*backplaneDomain
+	var silentPlatforms, reachablePlatforms []*backplaneDomain
+	reconnectingCount := 0
 	for _, platform := range c.platforms {
-		isReachable := false
+		isReachable, unreachableCount := false, 0
 		for _, cell := range platform.cells {
 			c.updateReachability(now, cell)
 			isReachable = isReachable || c.isResponsive(now, cell)
+			if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE {
+				unreachableCount++
+			}
 		}
 		if isReachable {
-			c.fenceSilentCells(now, platform)
+			reachablePlatforms, reconnectingCount = append(reachablePlatforms, platform), reconnectingCount+unreachableCount
 		} else {
 			platform.reachableSince = now
 			silentPlatforms = append(silentPlatforms, platform)
 		}
+	}
+	if reconnectingCount >= max(minReconnectingCells, c.state.CellCount()/10) {
+		c.lastMassReconnection = now
+	}
+	for _, platform := range reachablePlatforms {
+		c.fenceSilentCells(now, platform)
 	}
 	isMassSilence := 2*len(silentPlatforms) > len(c.platforms)
 	for _, platform := range silentPlatforms {
@@ -80,11 +93,15 @@ func (c *custodian) getCellTimeout() int64 {
 	return cmp.Or(c.state.Policy().CellTimeout, DefaultCellTimeout)
 }
 
-// fenceSilentCells fences the cells that stay silent although their platform's link works.
+// fenceSilentCells fences the cells that stay silent although their platform's
+// link works. During a mass reconnection, and just after it, the timeout is massSilenceFactor times as long.
 func (c *custodian) fenceSilentCells(now int64, platform *backplaneDomain) {
+	timeout := c.getCellTimeout()
+	if c.lastMassReconnection > 0 && now-c.lastMassReconnection < 2*timeout {
+		timeout *= massSilenceFactor
+	}
 	for _, cell := range platform.cells {
-		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE &&
-			min(c.getSilence(now, cell), now-platform.reachableSince) >= c.getCellTimeout() {
+		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && min(c.getSilence(now, cell), now-platform.reachableSince) >= timeout {
 			c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
 		}
 	}

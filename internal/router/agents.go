@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -112,14 +113,14 @@ func (s *agentService) authorizeRegistration(ctx context.Context, shardID uint32
 	return nil
 }
 
-// findRedirectAddress returns the address of the leader, or of a replica if this server is not one.
+// findRedirectAddress returns the address of the leader. A server that is no replica, and knows no leader, names a replica.
 func (s *agentService) findRedirectAddress(shardID uint32) string {
 	config := s.router.config
 	var target string
 	if replica := s.router.Replica(shardID); replica != nil {
 		target = replica.LeaderView().Leader
 	} else if replicas := config.ListReplicas(shardID); len(replicas) > 0 {
-		target = replicas[rand.IntN(len(replicas))]
+		target = cmp.Or(s.router.FindLeader(shardID), replicas[rand.IntN(len(replicas))])
 	}
 	if target == "" {
 		return ""

@@ -150,7 +150,7 @@ func (c *Core) Step() error {
 			}
 		}
 	}
-	c.sessions.sendUpdates(c.getTime())
+	c.sessions.sendUpdates(c.getTime(), c.state.CellCount())
 	if c.isLeader() {
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
@@ -168,7 +168,7 @@ func (c *Core) Step() error {
 		c.reads.expire(now)
 		c.sessions.maintain(now)
 	}
-	c.sessions.sendUpdates(c.getTime())
+	c.sessions.sendUpdates(c.getTime(), c.state.CellCount())
 	return nil
 }
 

@@ -219,13 +219,13 @@ func (t *sessionTable) getPending(session *Session) *agentpb.SessionResponse {
 }
 
 // sendUpdates passes each pending response to its sink, if that is ready.
-func (t *sessionTable) sendUpdates(now int64) {
+func (t *sessionTable) sendUpdates(now int64, shardCellCount int) {
 	t.unsent = slices.DeleteFunc(t.unsent, func(session *Session) bool {
 		if session.isClosed || !session.sink.IsReady() {
 			return session.isClosed
 		}
 		response := session.pending
-		response.LedgerTime = now
+		response.LedgerTime, response.ShardCellCount = now, uint32(shardCellCount)
 		for _, cell := range session.updatedCells {
 			cell.update = nil
 		}

@@ -126,7 +126,7 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 func sendInParts(stream SessionStream, response *agentpb.SessionResponse) error {
 	for index, byteCount := 0, 0; index < len(response.Updates); index++ {
 		if byteCount >= responseBytes {
-			if err := stream.Send(&agentpb.SessionResponse{LedgerTime: response.LedgerTime, Updates: response.Updates[:index]}); err != nil {
+			if err := stream.Send(&agentpb.SessionResponse{LedgerTime: response.LedgerTime, ShardCellCount: response.ShardCellCount, Updates: response.Updates[:index]}); err != nil {
 				return err
 			}
 			response.Updates, index, byteCount = response.Updates[index:], 0, 0

@@ -242,9 +242,11 @@ type SessionResponse struct {
 	Results  []*ReportResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
 	Redirect *Redirect       `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// Registrations that were refused. The agent repeats them later on the same stream.
-	Refusals      []*RegistrationRefusal `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusals []*RegistrationRefusal `protobuf:"bytes,5,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	// Set with ledger_time. Agents pace their reconnections by it.
+	ShardCellCount uint32 `protobuf:"varint,6,opt,name=shard_cell_count,json=shardCellCount,proto3" json:"shard_cell_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SessionResponse) Reset() {
@@ -310,6 +312,13 @@ func (x *SessionResponse) GetRefusals() []*RegistrationRefusal {
 		return x.Refusals
 	}
 	return nil
+}
+
+func (x *SessionResponse) GetShardCellCount() uint32 {
+	if x != nil {
+		return x.ShardCellCount
+	}
+	return 0
 }
 
 // ScheduleUpdate changes the schedule of one cell: its record, the started
@@ -745,14 +754,15 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
-	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\x8f\x02\n" +
+	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb9\x02\n" +
 	"\x0fSessionResponse\x12\x1f\n" +
 	"\vledger_time\x18\x01 \x01(\x03R\n" +
 	"ledgerTime\x125\n" +
 	"\aupdates\x18\x02 \x03(\v2\x1b.umbra.agent.ScheduleUpdateR\aupdates\x123\n" +
 	"\aresults\x18\x03 \x03(\v2\x19.umbra.agent.ReportResultR\aresults\x121\n" +
 	"\bredirect\x18\x04 \x01(\v2\x15.umbra.agent.RedirectR\bredirect\x12<\n" +
-	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\"\xe4\x02\n" +
+	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\x12(\n" +
+	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xe4\x02\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +

@@ -184,6 +184,11 @@ func (m *SessionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShardCellCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCellCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Refusals) > 0 {
 		for iNdEx := len(m.Refusals) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Refusals[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -677,6 +682,9 @@ func (m *SessionResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ShardCellCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCellCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1265,6 +1273,25 @@ func (m *SessionResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardCellCount", wireType)
+			}
+			m.ShardCellCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardCellCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
