@@ -94,6 +94,8 @@ type Store struct {
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
+	// isBusy is true if the last flush was due to its size.
+	isBusy atomic.Bool
 	// filter is the writer's, for readers.
 	filter atomic.Pointer[requestFilter]
 	staged atomic.Pointer[stagedSnapshot]
@@ -161,9 +163,9 @@ func openExisting(config Config) (*Store, error) {
 	return s, nil
 }
 
-// makeOptions keeps the default L0CompactionThreshold. With a higher one, the
-// files of the expiry table and the feed, each of which overlaps only its
-// neighbors, pile up in sublevels that every lookup pays for (journal/shard-loop.md).
+// makeOptions lets level 0 grow deep, since requestFilter answers most lookups and each
+// compaction rewrites what it overlaps. Files that overlap only their neighbors never reach
+// that depth, although each adds a sublevel, so their number has a limit too (journal/shard-loop.md).
 func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          s.config.FS,
@@ -174,6 +176,8 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
+		L0CompactionThreshold:       24,
+		L0CompactionFileThreshold:   36,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               4 * memTableBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
@@ -183,6 +187,7 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
 		},
 	}
+	options.Experimental.SpanPolicyFunc = s.findSpanEnd
 	options.TargetFileSizes[0] = 8 << 20
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
@@ -192,6 +197,16 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options
+}
+
+// findSpanEnd makes a busy store end each file with its table. A file of an ascending table, such as the
+// feed, then overlaps no other, and compaction moves it without rewriting. Such files are never merged,
+// so a store with small flushes must not have them.
+func (s *Store) findSpanEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if s.isBusy.Load() && len(startKey) > 0 {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return pebble.SpanPolicy{}, endKey, nil
 }
 
 // Stopped is closed when the store has failed or was closed; Err says which.

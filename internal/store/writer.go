@@ -18,7 +18,7 @@ const (
 	writeTransactions = 16384
 	// A flush after flushInterval or flushBytes bounds the replay after a crash.
 	flushInterval = 15 * time.Second
-	flushBytes    = memTableBytes / 2
+	flushBytes    = memTableBytes * 2 / 3
 )
 
 // writer turns commits into Pebble batches. Store.writerMutex guards it.
@@ -129,6 +129,7 @@ func (s *Store) writeAndFlush() error {
 
 func (s *Store) startFlush() (err error) {
 	w := s.writer
+	s.isBusy.Store(w.unflushedBytes >= flushBytes)
 	w.flushIndex, w.unflushedBytes, w.lastFlushTime = w.progress.Index, 0, time.Now()
 	w.flushDone, err = s.db.AsyncFlush()
 	return err
