@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 const (
 	// drainTimeout is how long requests may stay unanswered after the last one was due.
 	drainTimeout = 10 * time.Second
+	// collectionPercent keeps the generator, whose heap is small, from pausing to collect many times a second.
+	collectionPercent = 600
 	// DefaultMaxOutstanding bounds the generator's memory.
 	DefaultMaxOutstanding = 1 << 18
 	// A sender above pacedRate wakes once per pacingInterval, not for each request. The wait counts as latency.
@@ -52,6 +55,7 @@ func Run(ctx context.Context, phase Phase, senders []Sender) (*Result, error) {
 	if err := phase.Validate(); err != nil {
 		return nil, err
 	}
+	defer debug.SetGCPercent(debug.SetGCPercent(collectionPercent))
 	generator := newGenerator(phase.Workload)
 	start := time.Now()
 	recorder := newRecorder(start.Add(phase.Warmup), phase.Duration)
