@@ -20,6 +20,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/fault"
 )
 
+// agentNiceness keeps hundreds of runnable agents from starving the servers and
+// the simulator, which in a real fleet have machines of their own.
+const agentNiceness = 15
+
 // The roles of a Process.
 const (
 	RoleServer    = "server"
@@ -125,6 +129,10 @@ func (p *Process) runChild(command *exec.Cmd, started chan<- error) {
 	if err := command.Start(); err != nil {
 		started <- err
 		return
+	}
+	if p.Role == RoleAgent {
+		// A failure only leaves the agent at the normal priority.
+		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, agentNiceness)
 	}
 	running := &child{processID: command.Process.Pid, exited: make(chan struct{})}
 	p.child.Store(running)

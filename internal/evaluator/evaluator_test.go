@@ -122,10 +122,12 @@ func TestWaveWithSurprisesBeatsGreedyAndRepeats(t *testing.T) {
 
 // The wave's last deadlines coincide with its end, so an exit that commits after its deadline earns nothing.
 func TestAcceptedTasksFinishWithSlowAgents(t *testing.T) {
-	report := evaluateWithDelay(t, 20*time.Millisecond, writeSmallWave(t, true, 1))
+	for delay, statefulFraction := range map[time.Duration]float64{20 * time.Millisecond: 1, 50 * time.Millisecond: 0.1} {
+		report := evaluateWithDelay(t, delay, writeSmallWave(t, true, statefulFraction))
 
-	if report.AcceptedFinishShare < 0.99 {
-		t.Errorf("accepted finish share = %v with a median delay of 20 ms, expected at least 0.99", report.AcceptedFinishShare)
+		if report.AcceptedFinishShare < 0.99 {
+			t.Errorf("accepted finish share = %v with a median delay of %v, expected at least 0.99", report.AcceptedFinishShare, delay)
+		}
 	}
 }
 

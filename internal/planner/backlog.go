@@ -15,6 +15,8 @@ const (
 	minRetryDelay     = 500
 	firstRetryDelay   = 2_000
 	retryGrowthFactor = 3
+	// An interrupted large task has much to lose, and searches about rescueRetryDivisor times as often.
+	rescueRetryDivisor = 8
 )
 
 // Rejections are planned at rejectionsPerMillisecond, a fraction of what a shard
@@ -151,7 +153,11 @@ func (p *Planner) setRetry(w *waiter, retry int64) {
 // lifetime searches a logarithmic number of times.
 func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	age := now - task.Decision.DecidedAt
-	retry := now + max(minRetryDelay, min(firstRetryDelay+retryGrowthFactor*age, (w.alarm-now)/2))
+	delay := min(firstRetryDelay+retryGrowthFactor*age, (w.alarm-now)/2)
+	if task.StartedAt != 0 && p.fleet.isLarge(task.Spec) {
+		delay = min(age, w.alarm-now) / rescueRetryDivisor
+	}
+	retry := now + max(minRetryDelay, delay)
 	if earliestStart := task.Spec.EarliestStart; earliestStart > now {
 		retry = min(retry, earliestStart)
 	}

@@ -16,8 +16,8 @@ const maxRoomRounds = 3
 // maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
 const maxPostponedVersion = 16
 
-// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
-const relocationLoss = 10_000_000
+// cutPadding lengthens the profiles that a cut changes, in milliseconds, for the time that the cell has enforced it by itself.
+const cutPadding = 300
 
 // cellPlan is a draft of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
@@ -42,6 +42,8 @@ type cellPlan struct {
 	changedCount                 int
 	droppedWork, droppedPeerWork int64
 	rank                         class
+	// extraPadding is added to the profiles of postponed holders.
+	extraPadding int64
 }
 
 // holder is a task with a reservation on the cell.
@@ -86,6 +88,7 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 // shedTo changes the draft to fit limits.
 func (c *cellPlan) shedTo(limits []timeline.Limit) {
 	c.budget.SetLimits(limits)
+	c.extraPadding = cutPadding
 	for index := range c.holders {
 		holder := &c.holders[index]
 		holder.rank = c.planner.classify(holder.task, c.planner.getTenant(holder.task.Tenant))
@@ -122,12 +125,13 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 	}
 	c.rank = rank
 	applicant := c.planner.getTenant(task.Tenant)
+	canRelocate := limit >= forceRelocate && task.Spec.Power-c.budget.At(demand.Start).Free().Power <= c.planner.computeRelocatablePower(c.now, task)
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.holders {
 		holder := &c.holders[index]
 		holder.rank = c.planner.classifyAgainst(holder.task, c.planner.getTenant(holder.task.Tenant), applicant)
 		holder.setPermissions(c.now, task, rank, limit)
-		if limit >= forceRelocate && holder.isRunning && holder.task.Move == nil && holder.rank != classCritical && c.planner.isRelocatable(c.now, holder.task, task) {
+		if canRelocate && holder.isRunning && holder.rank != classCritical && (rank != classOverShare || holder.rank == rank) && c.planner.isRelocatable(c.now, holder.task, task) {
 			holder.isRelocatable, holder.canLose, holder.canYield = true, true, true
 		}
 		if holder.canYield {
@@ -225,10 +229,28 @@ func (c *cellPlan) resolveOvercommit() bool {
 }
 
 func (c *cellPlan) isInOvercommit(h *holder) bool {
-	return slices.ContainsFunc(h.profile, func(grant timeline.Grant) bool {
-		free := c.budget.MinimumFree(grant.Start, grant.End)
-		return free.Power < 0 && grant.Load.Power > 0 || free.Heat < 0 && grant.Load.Heat > 0
-	})
+	for _, grant := range h.profile {
+		for _, step := range c.budget.Steps(grant.Start) {
+			if step.Start >= grant.End {
+				break
+			}
+			if free := step.Free(); free.Power < 0 && grant.Load.Power > 0 || free.Heat < 0 && grant.Load.Heat > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// relieveOvercommit calls yield for each holder of group that is selected and in an overcommit, until the draft fits.
+func (c *cellPlan) relieveOvercommit(group []*holder, isSelected func(*holder) bool, yield func(*holder)) {
+	_, isOvercommitted := c.budget.FindOvercommit(c.now)
+	for _, holder := range group {
+		if isOvercommitted && isSelected(holder) && c.isInOvercommit(holder) {
+			yield(holder)
+			_, isOvercommitted = c.budget.FindOvercommit(c.now)
+		}
+	}
 }
 
 func (c *cellPlan) setProfile(h *holder, profile []timeline.Grant) {
@@ -238,25 +260,15 @@ func (c *cellPlan) setProfile(h *holder, profile []timeline.Grant) {
 }
 
 func (c *cellPlan) revokeReservations(group []*holder) {
-	for _, holder := range group {
-		if !holder.isRunning && c.isInOvercommit(holder) {
-			c.setProfile(holder, nil)
-		}
-	}
+	c.relieveOvercommit(group, func(h *holder) bool { return !h.isRunning }, func(h *holder) { c.setProfile(h, nil) })
 }
 
-// postponeTasks refits the running holders. Only one that would otherwise be dropped gives up its finish margin.
+// postponeTasks refits the running holders. Only one that would otherwise lose its work gives up its finish margin.
 func (c *cellPlan) postponeTasks(group []*holder) {
-	for _, holder := range group {
-		if holder.isRunning && c.isInOvercommit(holder) {
-			c.refitHolder(holder, c.planner.margins.computeFinishMargin(holder.task))
-		}
-	}
-	for _, holder := range group {
-		if holder.isRunning && holder.canLose && !holder.isRelocatable && c.isInOvercommit(holder) {
-			c.refitHolder(holder, 0)
-		}
-	}
+	c.relieveOvercommit(group, func(h *holder) bool { return h.isRunning },
+		func(h *holder) { c.refitHolder(h, c.planner.margins.computeFinishMargin(h.task)) })
+	c.relieveOvercommit(group, func(h *holder) bool { return h.isRunning && h.canLose && !h.isRelocatable },
+		func(h *holder) { c.refitHolder(h, 0) })
 }
 
 // refitHolder gives a running holder a profile within the free load, if one ends finishMargin before its deadline.
@@ -265,6 +277,9 @@ func (c *cellPlan) refitHolder(h *holder, finishMargin int64) {
 	p.effort += 2
 	demand := p.newCellDemand(c.now, h.task, c.cell)
 	demand.End -= finishMargin
+	if finishMargin > 0 {
+		demand.Work += h.task.Spec.Power * min(c.extraPadding, h.slack/16)
+	}
 	c.budget.RemoveProfile(h.profile)
 	profile, found := c.budget.Fit(&demand, p.scratch.profile)
 	if p.scratch.profile = profile; found {

@@ -13,18 +13,17 @@ const (
 	moveDelayDivisor = 8
 )
 
-// A job is relocated for a task with minRelocationRatio times its power, if it
-// has minRelocationSlack and its data crosses the backplane in maxRelocationWireTime milliseconds.
-const (
-	minRelocationRatio    = 6
-	minRelocationSlack    = 1_000
-	maxRelocationWireTime = 100
-)
+// maxWorkError is by how many milliseconds the ledger may underestimate a job's progress.
+const maxWorkError = 500
 
 // retryStartedTask tries to cover a started task on its own cell and then on
 // another. Once its reservation is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 	task := copyTask(old)
+	if p.rejectHopeless(now, task) {
+		_ = p.commit(p.newTransaction(now, task))
+		return
+	}
 	if displaced, found := p.continueTask(now, task, p.chooseForce(now, task)); found {
 		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
 		return
@@ -40,6 +39,17 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		decideWithCause(now, task, why)
 	}
 	_ = p.commit(p.newTransaction(now, task))
+}
+
+// rejectHopeless rejects task, a new record of a started task, if it is so far behind that it cannot
+// finish at full power. A program keeps its reservation, because it may need less than its duration.
+func (p *Planner) rejectHopeless(now int64, task *ledgerpb.Task) bool {
+	neededTime, availableTime := computeRemainingWork(now, task)/task.Spec.Power, max(0, task.Spec.Deadline-now)
+	if task.Spec.Exec != nil || neededTime <= availableTime+maxWorkError || getReservationEnd(task) <= now || !p.custodian.isConnected(task.Cell) {
+		return false
+	}
+	p.rejectExpired(now, task, cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime})
+	return true
 }
 
 // continueTask gives task, a new record of a started task that its reservation
@@ -132,13 +142,4 @@ func (p *Planner) chooseForce(now int64, task *ledgerpb.Task) force {
 		return forceRelocate
 	}
 	return forceEvict
-}
-
-// isRelocatable reports whether a running task that loses its profile to the
-// task incoming can expect another cell to pull it in time.
-func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
-	spec := task.Spec
-	return spec.Power*minRelocationRatio <= incoming.Spec.Power && len(spec.Platforms) == 0 && !spec.ForbidSuspension &&
-		now+minRelocationSlack < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power) &&
-		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
 }

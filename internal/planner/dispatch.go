@@ -16,8 +16,11 @@ const (
 	maxVisitDelay = 10_000
 	// maxMissesPerQueue bounds the waiters of one queue that a visit tries without success.
 	maxMissesPerQueue = 8
+	// Each queue that reaches that bound delays the cell's next fill, so that a busy cell spends little time on misses.
+	fillDelayPerQueue = 8
+	maxFillDelay      = 50
 	// minSpeedup is the least milliseconds by which a new profile must finish earlier.
-	minSpeedup = 1_000
+	minSpeedup = 400
 	// heatDelayFactor times its duration is how much less urgent each heat class makes a task on a hot cell.
 	heatDelayFactor = 2
 )
@@ -52,6 +55,9 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if now >= p.findStalenessTime(cell) {
 		p.fallBackToSafeLimits(now, cell)
 	}
+	if now >= cell.cut.oscillation.getReleaseTime() {
+		p.releaseLimits(now, cell)
+	}
 	if now >= cell.sweptAt+exitTimeout/2 {
 		cell.sweptAt = now
 		p.failSilentTasks(now, cell)
@@ -63,6 +69,11 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if len(cell.slowedIDs) > 0 {
 		p.speedUpTasks(now, cell)
 	}
+	if now < cell.nextFillAt {
+		p.fleet.visits.lowerKey(cell, cell.nextFillAt)
+		return true
+	}
+	cell.nextFillAt = now
 	return p.fillCell(now, cell, tierWithinShare) && p.fillCell(now, cell, tierOverShare)
 }
 
@@ -76,7 +87,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 			cell.nextLimitAt = limits[findLimitIndex(limits, now)+1].Start
 		}
 	}
-	next := min(now+maxVisitDelay, p.findStalenessTime(cell), cell.nextLimitAt)
+	next := min(now+maxVisitDelay, p.findStalenessTime(cell), cell.nextLimitAt, cell.cut.oscillation.getReleaseTime())
 	if len(cell.slowedIDs) > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)
@@ -206,7 +217,9 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 		case p.startWaiter(now, p.state.Task(w.id), cell):
 			free = getFree()
 		default:
-			cursor.missCount++
+			if cursor.missCount++; cursor.missCount == maxMissesPerQueue {
+				cell.nextFillAt = min(cell.nextFillAt+fillDelayPerQueue, now+maxFillDelay)
+			}
 		}
 		if cursor.missCount == maxMissesPerQueue || !cursor.advance(free) {
 			cursors = slices.Delete(cursors, first, first+1)

@@ -81,6 +81,8 @@ type cellEntry struct {
 	bookedMemory int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
+	// nextFillAt is the earliest time at which waiters are next tried on the cell.
+	nextFillAt  int64
 	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64

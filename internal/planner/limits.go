@@ -41,6 +41,7 @@ type cutHistory struct {
 	// headroom is the further fall that is expected until headroomExpiry.
 	headroom       timeline.Load
 	headroomExpiry int64
+	oscillation    oscillation
 }
 
 // observe notes whether the publication that replaced old, which may be nil, by cell was a cut.
@@ -49,6 +50,7 @@ func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
 		return
 	}
 	fall := findLimit(old.Limits, now).Minus(findLimit(cell.Limits, now))
+	h.oscillation.observe(now, old.Telemetry, cell.Telemetry, fall.Power > 0 || fall.Heat > 0 || now < max(h.restoreAt.power, h.restoreAt.heat))
 	if fall.Power > 0 || cell.Telemetry.PowerLimit < old.Telemetry.GetPowerLimit() {
 		h.restoreAt.power = now + restoreDelay
 	}
@@ -113,11 +115,10 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
 			continue
 		}
-		previous := record.Limits
-		record.Telemetry = advanceObservation(now, publication, previous)
+		record.Telemetry = advanceObservation(now, publication, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
-		if cell != nil && now < max(cell.cut.restoreAt.power, cell.cut.restoreAt.heat) {
-			record.Limits = delayRise(record.Limits, previous, cell.cut.restoreAt)
+		if cell != nil {
+			record.Limits = cell.dampLimits(now, record.Limits, record.Telemetry)
 		}
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
@@ -157,10 +158,10 @@ func convertForecast(now int64, telemetry *ledgerpb.Telemetry, forecast []*ledge
 	return append([]*ledgerpb.LimitStep{present}, forecast...)
 }
 
-// delayRise returns limits, each kept at or below previous until its restore time.
-func delayRise(limits, previous []*ledgerpb.LimitStep, restoreAt restoreTimes) []*ledgerpb.LimitStep {
+// delayRise returns limits, each kept at or below previous from the time from until its restore time.
+func delayRise(limits, previous []*ledgerpb.LimitStep, from int64, restoreAt restoreTimes) []*ledgerpb.LimitStep {
 	now, end := limits[0].Start, max(restoreAt.power, restoreAt.heat)
-	starts := []int64{max(now, restoreAt.power), max(now, restoreAt.heat)}
+	starts := []int64{from, max(now, restoreAt.power), max(now, restoreAt.heat)}
 	for _, step := range slices.Concat(limits, previous) {
 		starts = append(starts, max(now, step.Start))
 	}
@@ -171,10 +172,10 @@ func delayRise(limits, previous []*ledgerpb.LimitStep, restoreAt restoreTimes) [
 			break
 		}
 		limit, ceiling := findLimit(limits, start), findLimit(previous, start)
-		if start < restoreAt.power {
+		if from <= start && start < restoreAt.power {
 			limit.Power = min(limit.Power, ceiling.Power)
 		}
-		if start < restoreAt.heat {
+		if from <= start && start < restoreAt.heat {
 			limit.Heat = min(limit.Heat, ceiling.Heat)
 		}
 		delayed = appendLimit(delayed, start, limit)

@@ -72,6 +72,32 @@ func TestOscillatingLimitCausesOneShedding(t *testing.T) {
 	}
 }
 
+func TestSlowOscillationSpeedsUpJobsWithoutDecisions(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("task", 18, 100, 10*minute, hour)
+	countDecisions := func() (count uint64) {
+		for _, task := range s.tasks {
+			count += task.Decision.Version
+		}
+		return count
+	}
+	var settledCount uint64
+	for cycle := range 10 {
+		s.publish("p0-c0", 1300)
+		if s.advance(10 * second); cycle == 2 {
+			settledCount = countDecisions()
+		}
+		s.publish("p0-c0", 2000)
+		s.advance(5 * second)
+		expectEqual(t, "power during a rise", s.sumPower("task"), 1800)
+		s.advance(5 * second)
+	}
+	expectEqual(t, "decisions after seven more cycles", countDecisions(), settledCount)
+
+	s.advance(21 * second)
+	expectEqual(t, "power after the oscillation", s.sumPower("task"), 1800)
+}
+
 func TestRampRedecidesFewTasks(t *testing.T) {
 	const taskCount = 60
 	s := newTestShard(t, 1, 1)

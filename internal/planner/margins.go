@@ -15,8 +15,17 @@ const (
 	finishMarginFactor = 3
 )
 
-// exitConcurrency is, by data class, how many of a burst's tasks lengthen its delay by the 90th percentile of a single exit's.
-var exitConcurrency = [2]int64{256, 96}
+// These are indexed by getDataClass.
+var (
+	// exitConcurrency tasks of a burst lengthen its delay by the 90th percentile of a single exit's.
+	exitConcurrency = [2]int64{256, 96}
+	// minBurstDelays are the least such percentiles that are assumed, because a
+	// short delay at a low rate says nothing about the rate that the cluster sustains.
+	minBurstDelays = [2]delayEstimate{25_000, 100_000}
+)
+
+// One in smallerTaskDivisor of a burst's smaller tasks is expected to be still queued when a larger one exits.
+const smallerTaskDivisor = 8
 
 // margins adapts the time that a plan leaves unused to the delays that the shard observes.
 //
@@ -24,7 +33,7 @@ var exitConcurrency = [2]int64{256, 96}
 // later than it ends, which the finish margin covers. Postponed jobs end just
 // before their deadline, so those that share a deadline exit in a burst, whose
 // queueing no earlier observation shows. The finish margin therefore grows with
-// their number. Only tasks of at least the same size count: the many small
+// their number. Mainly tasks of at least the same size count: the many small
 // ones finish first, and the few large ones, whose margin costs the most, last.
 type margins struct {
 	// The delays are indexed by getDataClass.
@@ -115,11 +124,15 @@ func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
 func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
 	spec, dataClass, burstSize := task.Spec, getDataClass(task.Spec), int64(0)
 	if counts := m.burstSizes[burstKey{spec.Deadline / 1000, dataClass}]; counts != nil {
-		for _, count := range counts[getSizeClass(spec.Power):] {
+		for size, count := range counts {
+			if size < getSizeClass(spec.Power) {
+				count /= smallerTaskDivisor
+			}
 			burstSize += int64(count)
 		}
 	}
-	margin := m.exitDelays[dataClass].scale(finishMarginFactor*exitConcurrency[dataClass]+burstSize, exitConcurrency[dataClass])
+	delay := m.exitDelays[dataClass]
+	margin := delay.scale(finishMarginFactor, 1) + max(delay, minBurstDelays[dataClass]).scale(burstSize, exitConcurrency[dataClass])
 	return max(minFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
 }
 

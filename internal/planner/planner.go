@@ -31,14 +31,15 @@ const (
 //
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
-	state      *ledger.State
-	custodian  *custodian
-	fleet      fleet
-	tenants    tenantIndex
-	shortfalls shortfallIndex
-	backlog    backlog
-	margins    margins
-	scratch    scratch
+	state       *ledger.State
+	custodian   *custodian
+	fleet       fleet
+	tenants     tenantIndex
+	shortfalls  shortfallIndex
+	backlog     backlog
+	margins     margins
+	relocations relocations
+	scratch     scratch
 
 	leaderSince int64
 	// audit is the record of the command in progress, until its first transaction takes it.

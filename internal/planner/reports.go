@@ -93,6 +93,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		return refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
 	}
 	p.margins.observeExit(now, old, report)
+	p.relocations.observeExit(now, old.Spec.Power)
 	finishTask(now, task, status)
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)

@@ -124,7 +124,7 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 		return nil
 	}
 	plan := p.findRoom(s.now, task, s.now, rank, forcePostpone)
-	if plan == nil && isUrgent && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() {
+	if plan == nil && isUrgent && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
 		plan = p.findRoom(s.now, task, s.now, rank, forceRelocate)
 	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {

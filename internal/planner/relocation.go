@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A job is relocated for a task with minRelocationRatio times its power, if it
+// has minRelocationSlack and its data crosses the backplane in maxRelocationWireTime milliseconds.
+const (
+	minRelocationRatio    = 6
+	minRelocationSlack    = 1_000
+	maxRelocationWireTime = 100
+)
+
+// Relocated jobs can expect the power that exits free in a second over freedPowerDivisor.
+const freedPowerDivisor = 4
+
+// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
+const relocationLoss = 10_000_000
+
+// relocations decides whether the fleet can absorb more relocated jobs.
+//
+// Small jobs spread over all cells, so a task that needs most of one finds no
+// cell that drains in time. It takes the profiles of small jobs that are quick to
+// move, and other cells pull those ahead of every waiting task. That is safe only
+// while load is free, or exits free plenty of it.
+type relocations struct {
+	// freedPower sums the exits of the second exitSecond, and lastFreedPower those of the second before.
+	exitSecond, freedPower, lastFreedPower int64
+}
+
+func (r *relocations) observeExit(now, power int64) {
+	r.advanceTo(now)
+	r.freedPower += power
+}
+
+func (r *relocations) advanceTo(now int64) {
+	switch second := now / 1000; {
+	case second == r.exitSecond+1:
+		r.exitSecond, r.freedPower, r.lastFreedPower = second, 0, r.freedPower
+	case second > r.exitSecond:
+		r.exitSecond, r.freedPower, r.lastFreedPower = second, 0, 0
+	}
+}
+
+// computeRelocatablePower returns how much power of jobs that are relocated for incoming other cells are expected to pull in time.
+func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) int64 {
+	p.relocations.advanceTo(now)
+	index, jobPower := &p.fleet.all.byFreeLoad, incoming.Spec.Power/minRelocationRatio
+	// One of the cells with free load may be the one that incoming takes.
+	cellCount := -1
+	for bucket := index.findNext(getBucket(jobPower) + 1); bucket < bucketCount; bucket = index.findNext(bucket + 1) {
+		cellCount += len(index.buckets[bucket])
+	}
+	return int64(max(0, cellCount))*jobPower + p.relocations.lastFreedPower/freedPowerDivisor
+}
+
+// isRelocatable reports whether a running task may lose its profile to incoming, in the expectation that another cell pulls it.
+func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
+	spec := task.Spec
+	return spec.Power*minRelocationRatio <= incoming.Spec.Power && len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil &&
+		now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power) &&
+		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
+}
