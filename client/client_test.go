@@ -52,7 +52,7 @@ func (s *fakeServer) SubmitTaskBatch(_ context.Context, batch *umbrav1.SubmitTas
 
 func (s *fakeServer) WatchTasks(request *umbrav1.WatchTasksRequest, stream umbrav1.TaskService_WatchTasksServer) error {
 	return s.watch(request.Cursor, func(revision uint64, state umbrav1.TaskState) {
-		commit := &umbrav1.Commit{Tasks: []*umbrav1.Task{{Revision: revision, State: state}}}
+		commit := &umbrav1.Commit{Tasks: []*umbrav1.Task{{RequestId: "job", Revision: revision, State: state}}}
 		_ = stream.Send(&umbrav1.WatchTasksResponse{Cursor: fmt.Sprint(revision), Commits: []*umbrav1.Commit{commit}})
 	})
 }
@@ -199,7 +199,7 @@ func TestWaitShowsRevisionsInOrderAcrossBrokenAndExpiredWatches(t *testing.T) {
 	present.Store(2)
 	c := connectTo(t, &fakeServer{
 		getTask: func(context.Context) (*umbrav1.Task, error) {
-			return &umbrav1.Task{Revision: present.Load(), State: running}, nil
+			return &umbrav1.Task{RequestId: "job", Revision: present.Load(), State: running}, nil
 		},
 		watch: func(cursor string, send func(uint64, umbrav1.TaskState)) error {
 			switch {

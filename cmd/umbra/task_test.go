@@ -77,7 +77,8 @@ func testSubmitAndWait(t *testing.T) {
 }
 
 func testBulkSubmit(t *testing.T) {
-	const taskCount = 2 * maxWatchedIDs
+	// The client follows more than 100 tasks in another way than a few.
+	const taskCount = 200
 	content := "defaults: {power: 5W, duration: 0.1s, deadline: 1h, synthetic: true, labels: {campaign: bulk}}\ntasks:\n"
 	for i := range taskCount {
 		content += fmt.Sprintf("- id: bulk-%d\n", i)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,9 +41,11 @@ func newTaskWatchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return newTaskFollower(cluster, selected).follow(command.Context(), func(task *umbrav1.Task) error {
-				return printTaskChange(command, task, time.Now())
+			var printErr error
+			_, err = cluster.WaitMany(command.Context(), cluster.tenant, listRequestIDs(selected), func(task *umbrav1.Task) {
+				printErr = cmp.Or(printErr, printTaskChange(command, task, time.Now()))
 			})
+			return cmp.Or(err, printErr)
 		})(command, arguments)
 	}
 	return command
@@ -120,7 +123,6 @@ func addTimeoutFlag(command *cobra.Command) (applyTimeout func() context.CancelF
 
 // waitForTasks returns the final state of tasks, and reports progress on standard error.
 func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.Task) ([]*umbrav1.Task, error) {
-	follower := newTaskFollower(cluster, tasks)
 	progress, lastLine := rate.Sometimes{Interval: time.Second}, ""
 	printLine := func(line string) {
 		if line != lastLine {
@@ -128,13 +130,23 @@ func waitForTasks(command *cobra.Command, cluster *connection, tasks []*umbrav1.
 		}
 		lastLine = line
 	}
-	err := follower.follow(command.Context(), func(task *umbrav1.Task) error {
+	finishedCount := 0
+	return cluster.WaitMany(command.Context(), cluster.tenant, listRequestIDs(tasks), func(task *umbrav1.Task) {
+		if client.IsFinished(task.State) {
+			finishedCount++
+		}
 		if len(tasks) == 1 {
 			printLine(task.RequestId + " " + describeStatus(task))
 		} else {
-			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", follower.finishedCount, len(tasks))) })
+			progress.Do(func() { printLine(fmt.Sprintf("%d of %d tasks finished", finishedCount, len(tasks))) })
 		}
-		return nil
 	})
-	return follower.tasks, err
+}
+
+func listRequestIDs(tasks []*umbrav1.Task) []string {
+	requestIDs := make([]string, len(tasks))
+	for index, task := range tasks {
+		requestIDs[index] = task.RequestId
+	}
+	return requestIDs
 }

@@ -21,8 +21,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	}
 	root.SetOut(stdout)
 	root.SetUsageTemplate(root.UsageTemplate() + exitCodeHelp)
-	root.AddCommand(
-		// Tenants and approvers.
+	addGroup(root, "For tenants and approvers:",
 		addSubcommands(newTaskCommand(),
 			newTaskSubmitCommand(), newTaskPlanCommand(), newTaskGetCommand(), newTaskExplainCommand(), newTaskHistoryCommand(),
 			newTaskListCommand(), newTaskWatchCommand(), newTaskWaitCommand(), newTaskCancelCommand(), newTaskLogsCommand(), newTaskOutputsCommand(),
@@ -31,8 +30,8 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		addSubcommands(newArtifactCommand(),
 			newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()),
 		addSubcommands(newJobCommand(), newJobCheckpointCommand(), newJobCommitOutputCommand()),
-
-		// Operators.
+	)
+	addGroup(root, "For operators:",
 		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand()),
 		addSubcommands(newLimitCommand(), newLimitSetCommand()),
 		addSubcommands(newTenantCommand(), newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand()),
@@ -47,11 +46,9 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 			newPolicyCommand(), newAuditCommand(),
 			newAdmissionCommand("pause", "Start no new task; submissions wait, and started jobs continue", true),
 			newAdmissionCommand("resume", "Start waiting tasks again", false)),
-
-		// Processes.
-		newServerCommand(), newAgentCommand(), newSimulatorCommand(),
-
-		// Development and evaluation.
+	)
+	addGroup(root, "Processes:", newServerCommand(), newAgentCommand(), newSimulatorCommand())
+	addGroup(root, "Development and evaluation:",
 		newDemoCommand(), newDevCommand(), newBenchCommand(),
 		addSubcommands(newScenarioCommand(),
 			addSubcommands(newScenarioGenerateCommand(),
@@ -62,6 +59,15 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 	)
 	addCompletionCommand(root)
 	return root
+}
+
+// addGroup adds commands that the help lists under title.
+func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }
 
 func addSubcommands(parent *cobra.Command, subcommands ...*cobra.Command) *cobra.Command {

@@ -2,10 +2,12 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -17,6 +19,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/emptypb"
 
@@ -114,14 +118,14 @@ func readEnvelope(body io.Reader) string {
 	return string(requireValue(io.ReadAll(io.LimitReader(body, int64(binary.BigEndian.Uint32(header[1:]))))))
 }
 
-// callJSON sends one empty message, and returns the first answer.
-func (c testCaller) callJSON(ctx context.Context, method string, isStream bool) string {
+// callJSON sends one message, and returns the first answer.
+func (c testCaller) callJSON(ctx context.Context, method string, isStream bool, message string) string {
 	if isStream {
-		response := c.sendHTTP(ctx, http.MethodPost, method, "application/connect+json", "\x00\x00\x00\x00\x02{}")
+		response := c.sendHTTP(ctx, http.MethodPost, method, "application/connect+json", string(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))))+message)
 		defer response.Body.Close()
 		return readEnvelope(response.Body)
 	}
-	response := c.sendHTTP(ctx, http.MethodPost, method, "application/json", "{}")
+	response := c.sendHTTP(ctx, http.MethodPost, method, "application/json", message)
 	defer response.Body.Close()
 	return string(requireValue(io.ReadAll(response.Body)))
 }
@@ -143,7 +147,7 @@ func TestEveryMethodRefusesEveryOtherRole(t *testing.T) {
 				if isRefused := result.Code() == expectedCode && strings.Contains(result.Message(), expectedText); isAllowed == isRefused || isAllowed && result.Code() == codes.Unauthenticated {
 					t.Errorf("%s calling %s over gRPC: status = %v, expected allowed=%t", role, path, result, isAllowed)
 				}
-				if answer := caller.callJSON(t.Context(), path, method.IsClientStream || method.IsServerStream); isAllowed == strings.Contains(answer, expectedText) {
+				if answer := caller.callJSON(t.Context(), path, method.IsClientStream || method.IsServerStream, "{}"); isAllowed == strings.Contains(answer, expectedText) {
 					t.Errorf("%s calling %s as JSON: answer = %.200s, expected allowed=%t", role, path, answer, isAllowed)
 				}
 			}
@@ -268,8 +272,37 @@ func TestJSONWorksWithEveryALPNOffer(t *testing.T) {
 				t.Errorf("%s: answer = %s, expected HTTP/%d and %s", response.Proto, answer, version, test.expected)
 			}
 		}
-		if first := caller.callJSON(t.Context(), "/umbra.v1.TaskService/WatchTasks", true); !strings.Contains(first, `"cursor"`) {
+		if first := caller.callJSON(t.Context(), "/umbra.v1.TaskService/WatchTasks", true, "{}"); !strings.Contains(first, `"cursor"`) {
 			t.Errorf("HTTP/%d: first watch response = %s, expected a cursor", version, first)
 		}
+	}
+}
+
+// TestEveryTenantMethodRefusesAnotherTenantsName finds the methods in the schema, so it covers new ones too.
+func TestEveryTenantMethodRefusesAnotherTenantsName(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	intruder, methodCount := c.newCaller("tenant"), 0
+	for service, info := range c.nodes["s0"].server.gateway.GetServiceInfo() {
+		for _, method := range info.Methods {
+			path := "/" + service + "/" + method.Name
+			if allowed := cmp.Or(allowedRoles[path], allowedRoles["/"+service+"/"]); allowed == everyone || allowed&roleTenant == 0 || method.Name == "GetIdentity" || method.Name == "GetRoutes" {
+				continue
+			}
+			descriptor := requireValue(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name))).(protoreflect.MethodDescriptor)
+			body := fmt.Sprintf(`{"tenant": %q}`, testTenant)
+			if fields := descriptor.Input().Fields(); fields.ByName("filter") != nil {
+				body = `{"filter": ` + body + `}`
+			} else if fields.ByName("requests") != nil {
+				body = `{"requests": [` + body + `]}`
+			}
+			if answer := intruder.callJSON(t.Context(), path, method.IsClientStream || method.IsServerStream, body); !strings.Contains(answer, "the token is for the tenant") {
+				t.Errorf("%s with %s: answer = %.200s, expected a refusal", path, body, answer)
+			}
+			methodCount++
+		}
+	}
+	if methodCount < 20 {
+		t.Errorf("called %d methods, expected at least 20", methodCount)
 	}
 }
