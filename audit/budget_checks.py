@@ -9,7 +9,7 @@ from typing import NamedTuple
 from api import Json
 from history import (
     CAPPED_POWER_WATTS,
-    CAPPED_TENANT,
+    CAPPED_TENANTS,
     GRACE_SECONDS,
     NOMINAL_POWER_WATTS,
     History,
@@ -179,17 +179,18 @@ def check_quotas(history: History) -> Violations:
     """The tasks of a tenant that hold a reservation fit its quota of running power, over all shards."""
     commits = sorted(history.commits[0], key=lambda commit: parse_time(commit["time"]))
     tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
-    powers: dict[Key, float] = {}
-    excess_start = None
-    for commit in commits:
-        for task in (task for task in commit.get("tasks", []) if task["tenant"] == CAPPED_TENANT):
-            powers.pop(get_key(task), None)
-            if "reservation" in task:
-                powers[get_key(task)] = task["spec"]["powerWatts"]
-        total, time = sum(powers.values()), parse_time(commit["time"])
-        excess_start = (excess_start or time) if total > CAPPED_POWER_WATTS else None
-        if excess_start and time >= excess_start + tolerance:
-            yield f"{CAPPED_TENANT} holds {total} W from {excess_start}, of {CAPPED_POWER_WATTS} W"
+    for tenant in CAPPED_TENANTS:
+        powers: dict[Key, float] = {}
+        excess_start = None
+        for commit in commits:
+            for task in (task for task in commit.get("tasks", []) if task["tenant"] == tenant):
+                powers.pop(get_key(task), None)
+                if "reservation" in task:
+                    powers[get_key(task)] = task["spec"]["powerWatts"]
+            total, time = sum(powers.values()), parse_time(commit["time"])
+            excess_start = (excess_start or time) if total > CAPPED_POWER_WATTS else None
+            if excess_start and time >= excess_start + tolerance:
+                yield f"{tenant} holds {total} W from {excess_start}, of {CAPPED_POWER_WATTS} W"
 
 
 def check_grants(history: History) -> Violations:

@@ -13,8 +13,8 @@ Violations = Iterator[str]
 
 APPROVAL_THRESHOLD_WATTS = 600
 NOMINAL_POWER_WATTS = 2000
-# This tenant has a quota of running power, and that one floods the cluster.
-CAPPED_TENANT, CAPPED_POWER_WATTS = "capped", 900
+# The first has this running power as its own quota, and the second as the policy's default.
+CAPPED_TENANTS, CAPPED_POWER_WATTS = ["capped", "capped-by-default"], 900
 FLOODING_TENANT = "flooding"
 # The time within which the ledger must follow a limit, or catch up after an outage.
 GRACE_SECONDS = 5

@@ -6,7 +6,7 @@ from typing import Any
 
 from api import Json
 from checks import CHECKS
-from history import CAPPED_POWER_WATTS, CAPPED_TENANT, FLOODING_TENANT, History
+from history import CAPPED_POWER_WATTS, CAPPED_TENANTS, FLOODING_TENANT, History
 from job_checks import compute_digest
 
 Events = dict[str, Json]
@@ -143,7 +143,7 @@ def set_value(events: Events, path: str, value: Any) -> None:
 
 WRONG_LINK = json.dumps({"index": 1, "epoch": 1, "previous": "other", "before": "b", "after": "c"})
 CAPPED_TASK = {
-    "tenant": CAPPED_TENANT,
+    "tenant": CAPPED_TENANTS[0],
     "requestId": "large",
     "reservation": [],
     "spec": {"powerWatts": CAPPED_POWER_WATTS + 1},

@@ -20,7 +20,7 @@ from grpc_api import GrpcClient
 from history import (
     APPROVAL_THRESHOLD_WATTS,
     CAPPED_POWER_WATTS,
-    CAPPED_TENANT,
+    CAPPED_TENANTS,
     FLOODING_TENANT,
     Key,
     get_key,
@@ -59,13 +59,19 @@ class Workload:
         self.submitters: list[threading.Thread] = []
         self.observers: list[threading.Thread] = []
 
-    def start(self) -> None:
-        policy = {"policy": {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS}}
-        self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", policy)
-        for tenant in [*TENANTS, CAPPED_TENANT, FLOODING_TENANT]:
+    def configure_tenants(self) -> None:
+        for tenant in [*TENANTS, FLOODING_TENANT, *CAPPED_TENANTS]:
             self.client.tokens[tenant] = self.client.create_token(tenant)["token"]
-        quota = {"tenant": CAPPED_TENANT, "quota": {"runningPowerWatts": CAPPED_POWER_WATTS}}
-        self.client.call_with_retries(OPERATOR, "TenantService/SetQuota", quota)
+        own_quotas = dict.fromkeys([*TENANTS, FLOODING_TENANT], 10**9) | {CAPPED_TENANTS[0]: CAPPED_POWER_WATTS}
+        for tenant, watts in own_quotas.items():
+            request = {"tenant": tenant, "quota": {"runningPowerWatts": watts}}
+            self.client.call_with_retries(OPERATOR, "TenantService/SetQuota", request)
+        default_quota = {"runningPowerWatts": CAPPED_POWER_WATTS}
+        policy = {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS, "defaultQuota": default_quota}
+        self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", {"policy": policy})
+
+    def start(self) -> None:
+        self.configure_tenants()
         threading.Thread(target=self.watch_meters, daemon=True).start()
         cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
         self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(3)]
@@ -162,7 +168,7 @@ class Workload:
 
     def submit_fillers(self) -> None:
         """Submits short tasks in a random form. Together these ask for more than the fleet's power."""
-        tenant = self.random.choices([*TENANTS, CAPPED_TENANT], [5, 4, 1])[0]
+        tenant = self.random.choices([*TENANTS, *CAPPED_TENANTS], [6, 5, 1, 1])[0]
         requests = [self.build_filler() for _ in range(self.random.randint(1, 2) * self.load_factor)]
         self.requests += [(tenant, request) for request in requests]
         form = self.random.choice(["unary", "unary", "batch", "batch", "stream"])
