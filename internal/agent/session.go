@@ -173,6 +173,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.reports, s.unregistered = nil, slices.Clone(s.cells)
 	s.mutex.Unlock()
 	sender.Go(func() { s.sendRequests(ctx, stream) })
+	var joiner agentpb.UpdateJoiner
 	for {
 		response, err := stream.Recv()
 		watchdog.Stop()
@@ -183,7 +184,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 			if s.connectedAt.IsZero() {
 				s.connectedAt, s.reconnector.shardCellCount = time.Now(), int(response.ShardCellCount)
 			}
-			s.applyResponse(ctx, response)
+			s.applyResponse(ctx, response, &joiner)
 		}
 		if response.Redirect != nil {
 			return response.Redirect.Address, nil
@@ -251,7 +252,7 @@ func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
 	s.queued.notify()
 }
 
-func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse) {
+func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse, joiner *agentpb.UpdateJoiner) {
 	a := s.agent
 	if s.clock.addSample(a.getTime(), response.LedgerTime) {
 		for _, c := range s.cells {
@@ -259,7 +260,7 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 		}
 	}
 	for _, update := range response.Updates {
-		if c := a.cellsByName[update.Cell]; c != nil {
+		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
 			c.update(func(int64) { c.core.ApplyUpdate(update) })
 		}
 	}

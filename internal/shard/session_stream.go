@@ -124,6 +124,7 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 
 // sendInParts sends the updates in messages of bounded size, and the results with the last.
 func sendInParts(stream SessionStream, response *agentpb.SessionResponse) error {
+	response.Updates = agentpb.SplitUpdates(response.Updates)
 	for index, byteCount := 0, 0; index < len(response.Updates); index++ {
 		if byteCount >= responseBytes {
 			if err := stream.Send(&agentpb.SessionResponse{LedgerTime: response.LedgerTime, ShardCellCount: response.ShardCellCount, Updates: response.Updates[:index]}); err != nil {

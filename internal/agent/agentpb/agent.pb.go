@@ -340,7 +340,9 @@ type ScheduleUpdate struct {
 	RemovedTaskIds   []uint64 `protobuf:"varint,7,rep,packed,name=removed_task_ids,json=removedTaskIds,proto3" json:"removed_task_ids,omitempty"`
 	RemovedObjectIds []uint64 `protobuf:"varint,8,rep,packed,name=removed_object_ids,json=removedObjectIds,proto3" json:"removed_object_ids,omitempty"`
 	// Set in a full update, and whenever a flag changes.
-	Flags         *ScheduleFlags `protobuf:"bytes,9,opt,name=flags,proto3" json:"flags,omitempty"`
+	Flags *ScheduleFlags `protobuf:"bytes,9,opt,name=flags,proto3" json:"flags,omitempty"`
+	// The update holds only objects, which belong to the next one that is not partial.
+	Partial       bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +438,13 @@ func (x *ScheduleUpdate) GetFlags() *ScheduleFlags {
 		return x.Flags
 	}
 	return nil
+}
+
+func (x *ScheduleUpdate) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type ScheduleFlags struct {
@@ -762,7 +771,7 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\aresults\x18\x03 \x03(\v2\x19.umbra.agent.ReportResultR\aresults\x121\n" +
 	"\bredirect\x18\x04 \x01(\v2\x15.umbra.agent.RedirectR\bredirect\x12<\n" +
 	"\brefusals\x18\x05 \x03(\v2 .umbra.agent.RegistrationRefusalR\brefusals\x12(\n" +
-	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xe4\x02\n" +
+	"\x10shard_cell_count\x18\x06 \x01(\rR\x0eshardCellCount\"\xfe\x02\n" +
 	"\x0eScheduleUpdate\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x12\n" +
@@ -772,7 +781,9 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\aobjects\x18\x06 \x03(\v2\x14.umbra.ledger.ObjectR\aobjects\x12(\n" +
 	"\x10removed_task_ids\x18\a \x03(\x04R\x0eremovedTaskIds\x12,\n" +
 	"\x12removed_object_ids\x18\b \x03(\x04R\x10removedObjectIds\x120\n" +
-	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\"@\n" +
+	"\x05flags\x18\t \x01(\v2\x1a.umbra.agent.ScheduleFlagsR\x05flags\x12\x18\n" +
+	"\apartial\x18\n" +
+	" \x01(\bR\apartial\"@\n" +
 	"\rScheduleFlags\x12/\n" +
 	"\x13platform_evacuating\x18\x01 \x01(\bR\x12platformEvacuating\"k\n" +
 	"\fReportResult\x12\x12\n" +
