@@ -21,7 +21,8 @@ type Replacement[R any] struct {
 type Change struct {
 	// Transaction is nil in the result of Revert.
 	Transaction *ledgerpb.Transaction
-	// Encoded is the encoding of Transaction. The log, the store and the live tasks all copy from it.
+	// Encoded is the encoding of Transaction, once Encode has run or the caller has set it.
+	// The log, the store and the live tasks all copy from it.
 	Encoded []byte
 
 	Tasks    []Replacement[ledgerpb.Task]
@@ -39,14 +40,9 @@ type Change struct {
 }
 
 // Apply checks the transaction against the invariants and applies it. On
-// error, the state is unchanged.
+// error, the state is unchanged. Its tasks stay decoded until Compact.
 func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
-	return s.ApplyEncoded(transaction, s.encodeTransaction(transaction))
-}
-
-// ApplyEncoded is Apply for a caller that has decoded transaction from encoded.
-func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) (*Change, error) {
-	change := s.describeChange(s.changes.New(), transaction, encoded)
+	change := s.describeChange(s.changes.New(), transaction)
 	if err := s.checkRecords(change); err != nil {
 		return nil, err
 	}
@@ -63,8 +59,10 @@ func (s *State) ApplyEncoded(transaction *ledgerpb.Transaction, encoded []byte) 
 // sequence and time. A cell must be loaded with or before the tasks and objects that name it.
 func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
 	// In the arena, an idle replica would keep every task of its last loads.
-	change := s.describeChange(&Change{}, transaction, s.encodeTransaction(transaction))
+	change := s.describeChange(&Change{}, transaction)
 	s.install(change)
+	change.Encode(make([]byte, transaction.SizeVT()))
+	s.Compact(change)
 	s.sequence, s.time = transaction.Sequence, transaction.Time
 	return change
 }
@@ -80,12 +78,12 @@ func (s *State) Revert(change *Change) *Change {
 		Settings: invert(change.Settings),
 		Policy:   Replacement[ledgerpb.Policy]{change.Policy.New, change.Policy.Old},
 	}
-	restored := &ledgerpb.Transaction{}
-	for _, task := range inverse.Tasks {
-		restored.Tasks = append(restored.Tasks, cmp.Or(task.New, &ledgerpb.Task{}))
-	}
-	inverse.Encoded = s.encodeTransaction(restored)
 	s.install(inverse)
+	for _, task := range inverse.Tasks {
+		if task.New != nil {
+			s.tasks.compact(task.New, encodeTask(task.New))
+		}
+	}
 	s.sequence, s.time = change.previousSequence, change.previousTime
 	// Time moves back, so the timelines that Apply trimmed need their earlier steps again.
 	s.visitBudgetedCells(inverse, (*Cell).rebuildTimeline)
@@ -101,8 +99,8 @@ func invert[R any](replacements []Replacement[R]) []Replacement[R] {
 }
 
 // describeChange fills in change, which is zero, and returns it.
-func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction, encoded []byte) *Change {
-	change.Transaction, change.Encoded, change.previousSequence, change.previousTime = transaction, encoded, s.sequence, s.time
+func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction) *Change {
+	change.Transaction, change.previousSequence, change.previousTime = transaction, s.sequence, s.time
 	change.Tasks = change.onlyTask[:0]
 	for _, task := range transaction.Tasks {
 		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}
@@ -152,9 +150,8 @@ func (s *State) install(change *Change) {
 	for _, cell := range change.Cells {
 		s.putCell(cell)
 	}
-	encodedTasks := change.ScanTasks()
 	for _, task := range change.Tasks {
-		s.replaceTask(task, encodedTasks.ScanNext())
+		s.replaceTask(task)
 	}
 	for _, object := range change.Objects {
 		s.replaceObject(object)
@@ -212,7 +209,7 @@ func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {
 	}
 }
 
-func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], encoded []byte) {
+func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 	old, task := replacement.Old, replacement.New
 	s.visitTaskCells(old, func(cell *Cell) {
 		cell.countTask(old, -1)
@@ -226,7 +223,7 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task], encoded []by
 	})
 	switch {
 	case task != nil:
-		s.tasks.put(task, encoded)
+		s.tasks.put(task)
 	case old != nil:
 		s.tasks.remove(old)
 	}

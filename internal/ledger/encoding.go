@@ -13,8 +13,6 @@ import (
 // transactionTasksField is the number of ledgerpb.Transaction.Tasks.
 const transactionTasksField protowire.Number = 3
 
-const encodingBufferBytes = 16 << 10
-
 // FieldScanner finds the encodings of the elements of a repeated message field
 // in the encoding of their parent, which saves encoding them again.
 type FieldScanner struct {
@@ -45,25 +43,42 @@ func (f *FieldScanner) ScanNext() []byte {
 // ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
 func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
 
-// encodeTransaction returns an encoding that shares one allocation with those of its neighbors.
-func (s *State) encodeTransaction(transaction *ledgerpb.Transaction) []byte {
-	if slices.ContainsFunc(transaction.Tasks, hasUnorderedEntries) {
+// Encode writes the transaction to buffer, whose length is its SizeVT, and sets Encoded.
+// It may run on any goroutine, while the state goes on changing.
+func (c *Change) Encode(buffer []byte) {
+	c.Encoded = buffer
+	if slices.ContainsFunc(c.Transaction.Tasks, hasUnorderedEntries) {
 		// Only a string that is not UTF-8 fails, and the generated code accepts that.
-		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(transaction); err == nil {
-			return encoded
+		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(c.Transaction); err == nil && len(encoded) == len(buffer) {
+			copy(buffer, encoded)
+			return
 		}
 	}
-	size := transaction.SizeVT()
-	if size > len(s.encodingBuffer) {
-		s.encodingBuffer = make([]byte, max(size, encodingBufferBytes))
-	}
-	encoded := s.encodingBuffer[:size:size]
-	s.encodingBuffer = s.encodingBuffer[size:]
-	if _, err := transaction.MarshalToSizedBufferVT(encoded); err != nil {
+	if _, err := c.Transaction.MarshalToSizedBufferVT(buffer); err != nil {
 		// The generated code has no check that could fail.
-		panic(fmt.Sprintf("encode transaction %d: %v", transaction.Sequence, err))
+		panic(fmt.Sprintf("encode transaction %d: %v", c.Transaction.Sequence, err))
 	}
-	return encoded
+}
+
+// Compact replaces the live tasks of an encoded change by their encodings, unless a later change has replaced them.
+func (s *State) Compact(change *Change) {
+	if !slices.ContainsFunc(change.Tasks, func(task Replacement[ledgerpb.Task]) bool { return task.New != nil }) {
+		return
+	}
+	encodedTasks := change.ScanTasks()
+	for _, task := range change.Tasks {
+		if encoded := encodedTasks.ScanNext(); task.New != nil {
+			s.tasks.compact(task.New, encoded)
+		}
+	}
+}
+
+func encodeTask(task *ledgerpb.Task) []byte {
+	transaction := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}}
+	change := &Change{Transaction: transaction}
+	change.Encode(make([]byte, transaction.SizeVT()))
+	encodedTasks := change.ScanTasks()
+	return encodedTasks.ScanNext()
 }
 
 // hasUnorderedEntries reports whether the generated code would encode task in map order.

@@ -11,11 +11,11 @@ import (
 )
 
 func TestEncodingDoesNotDependOnMapOrder(t *testing.T) {
-	entries := map[string]string{"a": "1", "b": "2", "c": "3"}
+	entries := map[string]string{"a": "1", "b": "", "c": "3"}
 	for _, spec := range []*pb.Spec{{Labels: entries}, {Exec: &umbrav1.ExecJob{Env: entries}}} {
-		state, transaction := NewState(), &pb.Transaction{Tasks: []*pb.Task{{Spec: spec}}}
-		for expected, count := state.encodeTransaction(transaction), 0; count < 100; count++ {
-			if actual := state.encodeTransaction(transaction); !bytes.Equal(actual, expected) {
+		task := &pb.Task{Spec: spec}
+		for expected, count := encodeTask(task), 0; count < 100; count++ {
+			if actual := encodeTask(task); !bytes.Equal(actual, expected) {
 				t.Fatalf("encoding = %x, expected %x as before", actual, expected)
 			}
 		}
@@ -24,7 +24,9 @@ func TestEncodingDoesNotDependOnMapOrder(t *testing.T) {
 
 func TestScanTasksFindsEachTask(t *testing.T) {
 	transaction := &pb.Transaction{Sequence: 7, Tasks: []*pb.Task{{Id: 1}, {}, {Id: 3, Cell: "c"}}, Cells: []*pb.Cell{{Name: "c"}}}
-	scanner := (&Change{Encoded: NewState().encodeTransaction(transaction)}).ScanTasks()
+	change := &Change{Transaction: transaction}
+	change.Encode(make([]byte, transaction.SizeVT()))
+	scanner := change.ScanTasks()
 	for _, expected := range transaction.Tasks {
 		if actual := (&pb.Task{}); proto.Unmarshal(scanner.ScanNext(), actual) != nil || !proto.Equal(actual, expected) {
 			t.Errorf("task = %v, expected %v", actual, expected)

@@ -251,6 +251,10 @@ func TestRevertAndLoadReproduceAppliedState(t *testing.T) {
 			before := describeState(state)
 			if change, err := state.Apply(transaction); err == nil {
 				changes, descriptions = append(changes, change), append(descriptions, before)
+				if earlier := changes[rapid.IntRange(0, len(changes)-1).Draw(r, "compacted")]; earlier.Encoded == nil {
+					earlier.Encode(make([]byte, earlier.Transaction.SizeVT()))
+					state.Compact(earlier)
+				}
 			} else if !errors.Is(err, ErrOvercommitted) {
 				r.Fatal(err)
 			}

@@ -69,3 +69,14 @@ func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
 	}
 	return sink
 }
+
+// PrefetchCompaction loads what Compact reads for each of changes.
+func (s *State) PrefetchCompaction(changes []*Change) (sink prefetch.Sink) {
+	hashes := make([]uint64, 0, PrefetchCount)
+	for _, change := range changes {
+		if len(change.Tasks) > 0 && change.Tasks[0].New != nil {
+			hashes, sink = append(hashes, hashindex.HashNumber(change.Tasks[0].New.Id)), sink+prefetch.Slice(change.Encoded)
+		}
+	}
+	return sink + s.tasks.byID.Prefetch(hashes)
+}

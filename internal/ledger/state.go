@@ -36,9 +36,7 @@ type State struct {
 	settings    btree.Map[string, *ledgerpb.Setting]
 	policy      *ledgerpb.Policy
 
-	// encodingBuffer has room for the encodings of the next transactions.
-	encodingBuffer []byte
-	changes        arena.Arena[Change]
+	changes arena.Arena[Change]
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int

@@ -21,13 +21,14 @@ type taskTable struct {
 	byID hashindex.Table[taskEntry]
 	// byRequest holds each task's id under HashRequest.
 	byRequest hashindex.Table[uint64]
-	// decodedCount counts the entries with a decoded record, and evictedPartition is where they were last dropped.
+	// decodedCount counts the entries in the cache, and evictedPartition is where they were last dropped.
 	decodedCount     int
 	evictedPartition int
-	// pendingEvictions counts the partitions that may have records from cacheNewTask.
+	// pendingEvictions counts the partitions that may have records that compact kept.
 	pendingEvictions int
 }
 
+// taskEntry is only decoded from put until compact, and otherwise decoded only while it is in the cache.
 type taskEntry struct {
 	encoded []byte
 	decoded *ledgerpb.Task
@@ -78,7 +79,7 @@ func (t *taskTable) evictPartition() {
 }
 
 func (t *taskTable) evictEntry(entry *taskEntry) {
-	if entry.decoded != nil {
+	if entry.decoded != nil && entry.encoded != nil {
 		entry.decoded = nil
 		t.decodedCount--
 	}
@@ -96,32 +97,35 @@ func (t *taskTable) find(tenant, requestID string) *ledgerpb.Task {
 	return task
 }
 
-// put adds or replaces task, and copies its encoding.
-func (t *taskTable) put(task *ledgerpb.Task, encoded []byte) {
-	entry := t.findEntry(task.Id)
-	if entry == nil {
-		t.byID.Insert(hashindex.HashNumber(task.Id), taskEntry{slices.Clone(encoded), t.cacheNewTask(task)})
-		t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
+// put adds or replaces task.
+func (t *taskTable) put(task *ledgerpb.Task) {
+	if entry := t.findEntry(task.Id); entry != nil {
+		t.evictEntry(entry)
+		*entry = taskEntry{decoded: task}
 		return
 	}
-	if entry.encoded = slices.Clone(encoded); entry.decoded != nil {
-		entry.decoded = task
-	}
+	t.byID.Insert(hashindex.HashNumber(task.Id), taskEntry{decoded: task})
+	t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
 }
 
-// cacheNewTask returns task if the cache can hold every task, which spares a limit cut
-// from decoding them, and nil otherwise. A table that outgrows the cache empties it once.
-func (t *taskTable) cacheNewTask(task *ledgerpb.Task) *ledgerpb.Task {
-	if t.byID.Count() < maxDecodedTasks {
+// compact stores a copy of encoded in place of task, if that is still what put stored.
+//
+// While the cache can hold every task it keeps task too, which spares a limit cut
+// from decoding them all. A table that outgrows the cache empties it once.
+func (t *taskTable) compact(task *ledgerpb.Task, encoded []byte) {
+	entry := t.findEntry(task.Id)
+	if entry == nil || entry.decoded != task || entry.encoded != nil {
+		return
+	}
+	if entry.encoded = slices.Clone(encoded); t.byID.Count() <= maxDecodedTasks {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
-		return task
+		return
 	}
-	if t.pendingEvictions > 0 {
+	if entry.decoded = nil; t.pendingEvictions > 0 {
 		t.pendingEvictions--
 		t.evictPartition()
 	}
-	return nil
 }
 
 func (t *taskTable) remove(task *ledgerpb.Task) {

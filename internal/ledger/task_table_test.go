@@ -16,6 +16,7 @@ import (
 func TestTaskTableAgreesWithMap(t *testing.T) {
 	const idCount = 3 * maxDecodedTasks / 2
 	random, table, expected := rand.New(rand.NewPCG(1, 1)), &taskTable{}, map[uint64]*pb.Task{}
+	var uncompacted []*pb.Task
 	for revision := range uint64(5 * idCount) {
 		id := 1 + random.Uint64N(idCount)
 		tenant, requestID := strconv.FormatUint(id%7, 10), strconv.FormatUint(id/7, 10)
@@ -29,9 +30,15 @@ func TestTaskTableAgreesWithMap(t *testing.T) {
 			delete(expected, id)
 		} else {
 			expected[id] = &pb.Task{Id: id, Tenant: tenant, RequestId: requestID, Revision: revision + 1, Spec: &pb.Spec{Power: 1}, Decision: &pb.Decision{}}
-			encoded, _ := expected[id].MarshalVT()
-			table.put(expected[id], encoded)
+			table.put(expected[id])
+			uncompacted = append(uncompacted, expected[id])
+		}
+		// Compaction lags, so some of its records are already replaced or removed.
+		if len(uncompacted) > idCount/20 {
+			encoded := encodeTask(uncompacted[0])
+			table.compact(uncompacted[0], encoded)
 			clear(encoded)
+			uncompacted = uncompacted[1:]
 		}
 		if actual := table.get(id); !proto.Equal(actual, expected[id]) || table.decodedCount > maxDecodedTasks {
 			t.Fatalf("task %d = %v with %d cached, expected %v with at most %d", id, actual, table.decodedCount, expected[id], maxDecodedTasks)

@@ -20,16 +20,20 @@ const targetBatchBytes = 1 << 20
 // batchTransactionsField is the number of storepb.Batch.Transactions.
 const batchTransactionsField protowire.Number = 3
 
-// encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the length of that prefix.
+// encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the
+// length of that prefix. It sets the Encoded field of each to a part of data.
 func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCount int, err error) {
 	header, err := (&storepb.Batch{FormatVersion: BatchFormatVersion, Term: term}).MarshalVT()
-	size := len(header)
-	for ; changeCount < len(changes) && size < targetBatchBytes; changeCount++ {
-		size += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(len(changes[changeCount].Encoded))
+	sizes, byteCount := make([]int, 0, len(changes)), len(header)
+	for ; changeCount < len(changes) && byteCount < targetBatchBytes; changeCount++ {
+		sizes = append(sizes, changes[changeCount].Transaction.SizeVT())
+		byteCount += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(sizes[changeCount])
 	}
-	data = append(make([]byte, 0, size), header...)
-	for _, change := range changes[:changeCount] {
-		data = protowire.AppendBytes(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), change.Encoded)
+	data = append(make([]byte, 0, byteCount), header...)
+	for index, size := range sizes {
+		data = protowire.AppendVarint(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), uint64(size))
+		data = data[:len(data)+size]
+		changes[index].Encode(data[len(data)-size:])
 	}
 	return data, changeCount, err
 }
@@ -39,7 +43,7 @@ func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCoun
 func (c *Core) applyEntry(event consensus.Event) (err error) {
 	var changes []*ledger.Change
 	if c.isLeader() && event.Term == c.leadership.Term && len(event.Data) > 0 {
-		changes = c.pipeline.takeCommitted(event.Data)
+		changes = c.pipeline.proposer.takeCommitted(event.Data)
 	}
 	if changes == nil && (event.Term != c.leadership.Term || len(event.Data) > 0) {
 		c.stepDown()
@@ -52,12 +56,12 @@ func (c *Core) applyEntry(event consensus.Event) (err error) {
 	c.applied = event.Position
 	c.store.Append(store.Commit{Position: c.applied, Data: event.Data, Changes: changes})
 	for index, change := range changes {
-		if index%ledger.PrefetchCount == 0 && c.sessions.cells.Count() > 0 {
-			c.prefetchSessions(changes[index:min(index+ledger.PrefetchCount, len(changes))])
+		if index%ledger.PrefetchCount == 0 && c.isLeader() {
+			c.prefetchCommitted(changes[index:min(index+ledger.PrefetchCount, len(changes))])
 		}
 		c.committedSequence = change.Transaction.Sequence
 		if c.isLeader() {
-			c.pipeline.uncommitted.pop()
+			c.state.Compact(c.pipeline.uncommitted.pop())
 			c.pipeline.releaseBefore(c.committedSequence)
 		}
 		c.sessions.publishChange(c.state, change)
@@ -91,10 +95,12 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		if index%ledger.PrefetchCount == 0 {
 			c.prefetchTransactions(batch.Transactions[index:min(index+ledger.PrefetchCount, len(changes))])
 		}
-		change, err := c.state.ApplyEncoded(transaction, encodedTransactions.ScanNext())
+		change, err := c.state.Apply(transaction)
 		if err != nil {
 			return nil, err
 		}
+		change.Encoded = encodedTransactions.ScanNext()
+		c.state.Compact(change)
 		c.planner.Observe(change)
 		c.finished.add(transaction)
 		changes[index] = change

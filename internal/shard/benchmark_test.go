@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,6 +48,15 @@ func measureThreadTime(run func()) time.Duration {
 	return time.Duration(end.Nano() - start.Nano())
 }
 
+// runOnAnotherThread returns the CPU time that the calling thread spent waiting.
+func runOnAnotherThread(run func()) time.Duration {
+	return measureThreadTime(func() {
+		var worker sync.WaitGroup
+		worker.Go(run)
+		worker.Wait()
+	})
+}
+
 // BenchmarkCore measures the serial part of a shard, which bounds its rate. In
 // virtual time, 4,000 cells get 100 tasks a millisecond, each of which runs for
 // about 2 s and reports its exit. Pinned tasks overload the hottest platforms.
@@ -69,6 +79,7 @@ func benchmarkCore(b *testing.B, pinnedPercent int) {
 		follower.log.events = append(follower.log.events, follower.makeEntry(leader.log.term, data))
 	}
 	agent := leader.leadCells(cellCount)
+	leader.runInBackground = func(propose func()) { leaderTime -= runOnAnotherThread(propose) }
 	random := rand.New(rand.NewPCG(1, 1))
 	tenants, platforms := rand.NewZipf(random, 1.01, 1, 2999), rand.NewZipf(random, 1.01, 1, cellCount/16-1)
 	exits := map[int64][]*agentpb.NumberedReport{}

@@ -82,6 +82,8 @@ type Core struct {
 	logger  *slog.Logger
 	state   *ledger.State
 	planner *planner.Planner
+	// runInBackground, if set, soon calls its argument or a later one on another goroutine.
+	runInBackground func(func())
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -238,6 +240,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		c.leadership.Leader = event.Leader
 		if event.Ready {
 			c.leadership.Term = event.Term
+			c.pipeline.proposer = &proposer{log: c.log, term: event.Term}
 			c.planner.BecomeLeader(c.getTime())
 			c.firstTickTime = c.getTime() + firstTickDelay
 		}

@@ -1,10 +1,7 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -29,22 +26,17 @@ const (
 // so it covers the replies that wrote nothing. Otherwise the stage gets that
 // proof from a read ticket, or from the commit of any later transaction.
 type pipeline struct {
+	proposer *proposer
 	// uncommitted holds the changes after the committed sequence. The last
-	// heldCount are not yet proposed, and the last openCount are the open stage's.
+	// heldCount are not yet with the proposer, and the last openCount are the open stage's.
 	uncommitted          fifo[*ledger.Change]
 	heldCount, openCount int
 	lastProposalTime     int64
 	openEffects          []func(error)
 	stages               fifo[stage]
-	// proposals holds the uncommitted entries, and proposedBytes sums their sizes.
-	proposals       fifo[proposal]
+	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
 	confirmedTicket uint64
-}
-
-type proposal struct {
-	entry   []byte
-	changes []*ledger.Change
 }
 
 type stage struct {
@@ -62,16 +54,7 @@ func runEffects(effects []func(error), err error) {
 }
 
 func (p *pipeline) shouldHold() bool {
-	return p.heldCount < minBatchChanges && p.proposals.count() >= maxSmallEntries
-}
-
-// takeCommitted returns the changes of the oldest proposal if that is entry, and nil otherwise.
-func (p *pipeline) takeCommitted(entry []byte) []*ledger.Change {
-	if p.proposals.count() == 0 || !bytes.Equal(p.proposals.list()[0].entry, entry) {
-		return nil
-	}
-	p.proposedBytes -= len(entry)
-	return p.proposals.pop().changes
+	return p.heldCount < minBatchChanges && p.proposer.countEntries() >= maxSmallEntries
 }
 
 // releaseBefore releases the stages that precede the committed transaction with the given sequence.
@@ -112,8 +95,8 @@ func (c *Core) collectChanges() {
 	}
 }
 
-// closeStage closes the open stage, and proposes the changes that are due.
-func (c *Core) closeStage() error {
+// closeStage closes the open stage, and hands the changes that are due to the proposer.
+func (c *Core) closeStage() (err error) {
 	p := &c.pipeline
 	c.captureSchedules()
 	if p.openCount > 0 {
@@ -123,30 +106,14 @@ func (c *Core) closeStage() error {
 	}
 	p.openCount, p.openEffects = 0, nil
 	if now := c.getTime(); p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
-		p.lastProposalTime = now
-		return c.proposeHeld()
+		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.heldCount:], c.runInBackground)
+		p.heldCount, p.lastProposalTime = 0, now
 	}
-	return nil
-}
-
-func (c *Core) proposeHeld() error {
-	for p := &c.pipeline; p.heldCount > 0; {
-		held := p.uncommitted.list()[p.uncommitted.count()-p.heldCount:]
-		entry, changeCount, err := encodeBatch(c.leadership.Term, held)
-		if err == nil {
-			err = c.log.Propose(c.leadership.Term, entry)
-		}
-		if errors.Is(err, consensus.ErrNotLeader) {
-			c.stepDown()
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("propose transactions from sequence=%d: %w", held[0].Transaction.Sequence, err)
-		}
-		p.proposals.push(proposal{entry, slices.Clone(held[:changeCount])})
-		p.proposedBytes += len(entry)
-		p.heldCount -= changeCount
+	if p.proposedBytes, err = p.proposer.getStatus(); errors.Is(err, consensus.ErrNotLeader) {
+		c.stepDown()
+		return nil
 	}
-	return nil
+	return err
 }
 
 // revertUncommitted restores the committed state. A proposal that commits after

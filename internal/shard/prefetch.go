@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -70,18 +72,22 @@ func (c *Core) prefetchIndexes(taskIDs []uint64) {
 	keys.Reset()
 }
 
-// prefetchSessions loads what passing the next committed changes to their agents will read.
-func (c *Core) prefetchSessions(chunk []*ledger.Change) {
+// prefetchCommitted loads what compacting the next committed changes, and passing them to their agents, will read.
+func (c *Core) prefetchCommitted(chunk []*ledger.Change) {
+	for _, change := range chunk {
+		c.prefetchSink += prefetch.Struct(change)
+	}
 	tasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, change := range chunk {
 		if len(change.Tasks) > 0 {
-			tasks = append(tasks, change.Transaction.Tasks[0])
-			c.prefetchSink += prefetch.Struct(change.Tasks[0].Old)
+			tasks = append(tasks, cmp.Or(change.Tasks[0].New, change.Tasks[0].Old, change.Transaction.Tasks[0]))
+			c.prefetchSink += prefetch.Sink(change.Transaction.Sequence) + prefetch.Sink(len(change.Transaction.Cells))
 		}
 	}
 	for _, task := range tasks {
 		c.prefetchSink += prefetch.Struct(task)
 	}
+	c.prefetchSink += c.state.PrefetchCompaction(chunk)
 	c.prefetchAttachedCells(len(tasks), func(index int) string { return tasks[index].Cell })
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -150,6 +151,7 @@ func (r *Replica) Close() error {
 func (r *Replica) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	defer r.startProposer()()
 	var statsTime time.Time
 	for ctx.Err() == nil {
 		for range len(r.inbox) {
@@ -180,6 +182,29 @@ func (r *Replica) run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// startProposer gives the core a goroutine for encoding, until stop is called.
+func (r *Replica) startProposer() (stop func()) {
+	work := make(chan func(), 1)
+	r.core.runInBackground = func(propose func()) {
+		// Work that still waits is the same as this, or from an earlier term.
+		select {
+		case <-work:
+		default:
+		}
+		work <- propose
+	}
+	var worker sync.WaitGroup
+	worker.Go(func() {
+		for propose := range work {
+			propose()
+		}
+	})
+	return func() {
+		close(work)
+		worker.Wait()
+	}
 }
 
 func (r *Replica) publishLeadership(leadership Leadership) {
