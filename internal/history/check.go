@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -123,8 +124,8 @@ func (c *checker) splitFile(path string) error {
 	if err != nil {
 		return err
 	}
-	count := int(info.Size()/compressedBytesPerPartition) + 1
-	if err := errors.Join(c.tasks.create(count), c.cells.create(count), c.witnesses.create(count)); err != nil {
+	directory, count := filepath.Dir(path), int(info.Size()/compressedBytesPerPartition)+1
+	if err := errors.Join(c.tasks.create(directory, count), c.cells.create(directory, count), c.witnesses.create(directory, count)); err != nil {
 		return err
 	}
 	return readRecords(file, c.splitRecord)

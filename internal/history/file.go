@@ -2,13 +2,22 @@ package history
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 
 	"github.com/klauspost/compress/gzip"
+)
+
+// Records are encoded and decoded in chunks of about these sizes, several at a time.
+const (
+	maxChunkRecords = 256
+	chunkBytes      = 1 << 20
 )
 
 // Writer appends records to a history file. It encodes them in the background,
@@ -33,13 +42,45 @@ func Create(path string, header Header) (*Writer, error) {
 
 func writeRecords(file io.Writer, records <-chan Record) error {
 	compressor, err := gzip.NewWriterLevel(file, gzip.BestSpeed)
-	encoder := json.NewEncoder(compressor)
-	for record := range records {
-		if err == nil {
-			err = encoder.Encode(&record)
+	for lines := range mapInOrder(gatherRecords(records), encodeLines) {
+		if err = cmp.Or(err, lines.err); err == nil {
+			_, err = compressor.Write(lines.data)
 		}
 	}
 	return errors.Join(err, compressor.Close())
+}
+
+// gatherRecords yields the records that are queued, up to maxChunkRecords at a time.
+func gatherRecords(records <-chan Record) iter.Seq[[]Record] {
+	return func(yield func([]Record) bool) {
+		for first := range records {
+			gathered := []Record{first}
+			for range min(len(records), maxChunkRecords-1) {
+				gathered = append(gathered, <-records)
+			}
+			if !yield(gathered) {
+				return
+			}
+		}
+	}
+}
+
+// chunk is whole lines of a history, and the error that follows them.
+type chunk struct {
+	data    []byte
+	records []*Record
+	err     error
+}
+
+func encodeLines(records []Record) chunk {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	for index := range records {
+		if err := encoder.Encode(&records[index]); err != nil {
+			return chunk{err: err}
+		}
+	}
+	return chunk{data: buffer.Bytes()}
 }
 
 // Write queues a record, which the caller must not change afterwards. It is
@@ -59,26 +100,67 @@ func readRecords(file io.Reader, visit func(*Record) error) error {
 	if err != nil {
 		return fmt.Errorf("not a gzip file: %w", err)
 	}
-	decoder := json.NewDecoder(decompressor)
+	lineNumber, hasEnded := 1, false
+	for lines := range mapInOrder(readChunks(bufio.NewReaderSize(decompressor, chunkBytes)), decodeLines) {
+		for _, record := range lines.records {
+			if err := checkOrder(record, lineNumber == 1, hasEnded); err != nil {
+				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+			if err := visit(record); err != nil {
+				return fmt.Errorf("line %d: %w", lineNumber, err)
+			}
+			lineNumber, hasEnded = lineNumber+1, record.End != nil
+		}
+		if lines.err != nil {
+			return fmt.Errorf("line %d: %w", lineNumber, lines.err)
+		}
+	}
+	if !hasEnded {
+		return errors.New("the end record is missing: the run did not finish")
+	}
+	return nil
+}
+
+func checkOrder(record *Record, isFirst, hasEnded bool) error {
+	switch {
+	case isFirst != (record.Header != nil) || hasEnded:
+		return errors.New("expected one header record first and one end record last")
+	case isFirst && record.Header.Version != FormatVersion:
+		return fmt.Errorf("format version is %d, expected %d", record.Header.Version, FormatVersion)
+	}
+	return nil
+}
+
+func readChunks(reader *bufio.Reader) iter.Seq[chunk] {
+	return func(yield func(chunk) bool) {
+		for {
+			var lines chunk
+			for lines.err == nil && len(lines.data) < chunkBytes {
+				var line []byte
+				line, lines.err = reader.ReadBytes('\n')
+				lines.data = append(lines.data, line...)
+			}
+			isLast := lines.err != nil
+			if errors.Is(lines.err, io.EOF) {
+				lines.err = nil
+			}
+			if !yield(lines) || isLast {
+				return
+			}
+		}
+	}
+}
+
+func decodeLines(lines chunk) chunk {
+	decoder := json.NewDecoder(bytes.NewReader(lines.data))
 	decoder.DisallowUnknownFields()
-	hasEnded := false
-	for lineNumber := 1; ; lineNumber++ {
+	for {
 		record := new(Record)
-		switch err := decoder.Decode(record); {
-		case errors.Is(err, io.EOF) && hasEnded:
-			return nil
-		case errors.Is(err, io.EOF):
-			return errors.New("the end record is missing: the run did not finish")
-		case err != nil:
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		case (lineNumber == 1) != (record.Header != nil) || hasEnded:
-			return fmt.Errorf("line %d: expected one header record first and one end record last", lineNumber)
-		case lineNumber == 1 && record.Header.Version != FormatVersion:
-			return fmt.Errorf("format version is %d, expected %d", record.Header.Version, FormatVersion)
+		if err := decoder.Decode(record); errors.Is(err, io.EOF) {
+			return lines
+		} else if err != nil {
+			return chunk{records: lines.records, err: cmp.Or(lines.err, err)}
 		}
-		hasEnded = record.End != nil
-		if err := visit(record); err != nil {
-			return fmt.Errorf("line %d: %w", lineNumber, err)
-		}
+		lines.records = append(lines.records, record)
 	}
 }

@@ -9,11 +9,16 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
 	"golang.org/x/sync/errgroup"
 )
 
-// maxLoadedPartitions bounds the partitions that are in memory at once.
-const maxLoadedPartitions = 8
+const (
+	// maxLoadedPartitions bounds the partitions that are in memory at once.
+	maxLoadedPartitions = 8
+	// partitionBlockBytes are compressed together. Every partition buffers one block.
+	partitionBlockBytes = 16 << 10
+)
 
 // partitionSet groups items by key through temporary files, so that only a few
 // partitions are ever in memory. add is safe for concurrent use.
@@ -22,18 +27,22 @@ type partitionSet[Item any] struct{ partitions []*partition }
 type partition struct {
 	mutex   sync.Mutex
 	file    *os.File
-	buffer  *bufio.Writer
+	buffer  *s2.Writer
 	encoder *gob.Encoder
 	err     error
 }
 
-func (s *partitionSet[Item]) create(partitionCount int) error {
+// create prefers directory to the system's temporary one, which may be in memory.
+func (s *partitionSet[Item]) create(directory string, partitionCount int) error {
 	for range partitionCount {
-		file, err := os.CreateTemp("", "umbra-history-")
+		file, err := os.CreateTemp(directory, "umbra-history-")
+		if err != nil {
+			file, err = os.CreateTemp("", "umbra-history-")
+		}
 		if err != nil {
 			return err
 		}
-		buffer := bufio.NewWriterSize(file, 32<<10)
+		buffer := s2.NewWriter(file, s2.WriterBlockSize(partitionBlockBytes), s2.WriterConcurrency(1))
 		s.partitions = append(s.partitions, &partition{file: file, buffer: buffer, encoder: gob.NewEncoder(buffer)})
 		if err := os.Remove(file.Name()); err != nil {
 			return err
@@ -81,7 +90,7 @@ func loadPartition[Item any](partition *partition) ([]*Item, error) {
 	if _, err := partition.file.Seek(0, io.SeekStart); err != nil {
 		return nil, err
 	}
-	decoder := gob.NewDecoder(bufio.NewReaderSize(partition.file, 1<<20))
+	decoder := gob.NewDecoder(s2.NewReader(bufio.NewReaderSize(partition.file, 1<<20), s2.ReaderMaxBlockSize(partitionBlockBytes)))
 	var items []*Item
 	for {
 		item := new(Item)
