@@ -18,6 +18,10 @@ const scanInterval = 250
 // It is level-triggered. observe only notes which records may need attention;
 // tick compares those records with what they should be and commits the
 // difference. A new leader therefore continues from the ledger alone.
+//
+// Its files are custodian*.go. It shares the package with admission because each
+// needs the other within one transaction: a placement needs storage and
+// bandwidth, and a move or a fence needs a placement and a decision.
 type custodian struct {
 	planner *Planner
 	state   *ledger.State

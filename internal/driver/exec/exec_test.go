@@ -94,7 +94,7 @@ func checkRefusedCalls() error {
 		unix.SYS_PTRACE: unix.ENOSYS, unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_KEYCTL: unix.ENOSYS, unix.SYS_PRLIMIT64: unix.EPERM,
 	} {
 		if _, _, errno := unix.Syscall6(number, uintptr(os.Getpid()), 0, 0, 0, 0, 0); errno != expected {
-			return fmt.Errorf("system call %d returned errno %d, expected %d", number, errno, expected)
+			return fmt.Errorf("system call %d returned errno %d, expected %d", number, int(errno), int(expected))
 		}
 	}
 	return nil

@@ -93,8 +93,8 @@ func computePeriodicRate(spec *ledgerpb.Spec, interval int64) int64 {
 	if interval == 0 || interval >= 2*spec.Duration {
 		return 0
 	}
-	deltaCount := max(0, float64(spec.Duration)/float64(interval)-1)
-	return int64((float64(spec.StateBytes) + deltaCount*float64(computeDirtyBytes(spec))) * 1000 / float64(spec.Duration))
+	dirtyBytes := computeDirtyBytes(spec)
+	return spec.StateBytes*1000/spec.Duration + max(0, dirtyBytes*1000/interval-dirtyBytes*1000/spec.Duration)
 }
 
 // getDesiredInterval returns the checkpoint interval that the task gets from idle backplanes.
