@@ -59,8 +59,8 @@ func hasVoters(shard *umbrav1.ShardStatus, servers []string) bool {
 
 // RemoveServer moves each replica of a server, which may be dead, and then
 // removes it. The replicas go to successor. If that is empty, each goes to the
-// running server with the fewest replicas that lacks one of that shard, or is
-// dropped if there is none. An interrupted call can be repeated.
+// running server with the fewest replicas that lacks one of that shard. It
+// never lowers a shard's number of replicas. An interrupted call can be repeated.
 func (c *Client) RemoveServer(ctx context.Context, name, successor string) error {
 	for shard := 0; ; shard++ {
 		cluster, err := c.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
@@ -82,7 +82,7 @@ func (c *Client) RemoveServer(ctx context.Context, name, successor string) error
 	return err
 }
 
-// planReplacement returns replicas with name replaced or dropped.
+// planReplacement returns replicas with name replaced.
 func planReplacement(cluster *umbrav1.GetClusterResponse, replicas []string, name, successor string) ([]string, error) {
 	index := slices.Index(replicas, name)
 	if index < 0 {
@@ -107,6 +107,6 @@ func planReplacement(cluster *umbrav1.GetClusterResponse, replicas []string, nam
 	case successor != "":
 		return nil, status.Errorf(codes.FailedPrecondition, "the successor %s must be a running server without a replica of this shard", successor)
 	default:
-		return slices.Delete(replicas, index, index+1), nil
+		return nil, status.Errorf(codes.FailedPrecondition, "no running server can take the replica on %s; join one, or first set the shard's replicas without it", name)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 func newCellCommand() *cobra.Command {
@@ -153,10 +154,8 @@ func waitUntilDrained(command *cobra.Command, cluster *connection, cell *umbrav1
 				printLine("blocked: " + blocker)
 			}
 		}
-		select {
-		case <-command.Context().Done():
+		if !wait.Sleep(command.Context(), pollInterval) {
 			return nil, command.Context().Err()
-		case <-time.After(pollInterval):
 		}
 		var err error
 		previous = cell

@@ -28,8 +28,8 @@ func newRemoveServerCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "remove-server SERVER", Short: "Move a server's replicas elsewhere, remove it, and revoke its certificate", Args: cobra.ExactArgs(1),
 		Long: `Remove a server, which may be dead. Each of its replicas moves to --successor, or
-to the server with the fewest replicas. If no server can take it, the shard
-continues with one replica fewer.`,
+to the server with the fewest replicas. To continue with one replica fewer, which
+tolerates fewer failures, run "umbra cluster set-replicas" first.`,
 		Example: "  umbra cluster remove-server a --successor d",
 	}
 	successor := command.Flags().String("successor", "", "`server` that takes over every replica")

@@ -32,7 +32,7 @@ func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], h
 				err = rows.flush()
 				rows.addRow(headers...)
 			}
-			rows.addRow(formatRow(item)...)
+			rows.addRow(markEmptyValues(formatRow(item))...)
 		}
 		if rowCount++; err != nil {
 			return finish(err)
@@ -42,6 +42,16 @@ func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], h
 		rows.addRow(headers...)
 	}
 	return finish(nil)
+}
+
+// markEmptyValues keeps the columns aligned, which a row that ends early would interrupt.
+func markEmptyValues(values []any) []any {
+	for index, value := range values {
+		if value == "" {
+			values[index] = "-"
+		}
+	}
+	return values
 }
 
 func refuseCSVWithJSON(command *cobra.Command, _ []string) error {

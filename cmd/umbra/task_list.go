@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 
@@ -51,8 +50,8 @@ var taskHeaders = []any{"TENANT", "ID", "STATE", "CELL", "POWER", "DEADLINE", "C
 func formatTaskRow(task *umbrav1.Task) []any {
 	now := time.Now()
 	return []any{
-		task.Tenant, task.RequestId, formatEnum(task.State), cmp.Or(task.Cell, "-"), units.FormatWatts(task.Spec.GetPowerWatts()),
-		formatDistance(task.Spec.GetDeadline(), now), cmp.Or(formatDistance(task.Checkpoint.GetCommittedAt(), now), "-"),
+		task.Tenant, task.RequestId, formatEnum(task.State), task.Cell, units.FormatWatts(task.Spec.GetPowerWatts()),
+		formatDistance(task.Spec.GetDeadline(), now), formatDistance(task.Checkpoint.GetCommittedAt(), now),
 		formatEnum(task.Decision.GetOutcome()), formatEnum(task.Decision.GetReason().GetCode()),
 	}
 }

@@ -175,17 +175,6 @@ func (s signal) notify() {
 	}
 }
 
-// sleep waits for duration, and reports whether ctx is still live.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 // computeRetryDelay returns a jittered, exponential delay. Its cap is well below
 // the silence after which the planner calls a cell unreachable.
 func computeRetryDelay(failureCount int) time.Duration {

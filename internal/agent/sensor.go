@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *sensor) run() {
 			}
 			clear(s.readings)
 		}
-		if !sleep(a.ctx, computeRetryDelay(failureCount)) {
+		if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 			return
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -84,7 +85,7 @@ func (a *agent) startSessions() {
 		var err error
 		if shards, err = a.locatePlatforms(a.chooseServer(firstIndex+failureCount), platforms); err != nil {
 			a.logConnectionFailure(failureCount, "locate platforms", err)
-			if !sleep(a.ctx, computeRetryDelay(failureCount)) {
+			if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 				return
 			}
 		}
@@ -145,7 +146,7 @@ func (s *session) run() {
 		if err != nil {
 			a.logConnectionFailure(s.reconnector.failureCount, "session ended", fmt.Errorf("shard %d at %s: %w", s.shard, address, err))
 		}
-		if !sleep(a.ctx, s.reconnector.planAttempt(result)) || a.ctx.Err() != nil {
+		if !wait.Sleep(a.ctx, s.reconnector.planAttempt(result)) || a.ctx.Err() != nil {
 			return
 		}
 	}
@@ -294,7 +295,7 @@ func (c *cell) applyResult(result *agentpb.ReportResult) {
 
 // registerLater repeats a registration, unless the stream of ctx ends first.
 func (s *session) registerLater(ctx context.Context, c *cell) {
-	sleep(ctx, registrationRetryDelay)
+	wait.Sleep(ctx, registrationRetryDelay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() == nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/backplane"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -26,7 +27,7 @@ func (a *agent) acceptTransfers() {
 		raw, err := listener.Accept()
 		if err != nil {
 			failureCount++
-			sleep(a.ctx, computeRetryDelay(failureCount))
+			wait.Sleep(a.ctx, computeRetryDelay(failureCount))
 			continue
 		}
 		failureCount = 0

@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // The driver enforces a program's limits. These bound what a capture stores
@@ -130,7 +131,7 @@ func (w *workspace) copyInputs(ctx context.Context, task *ledgerpb.Task) error {
 			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
 		}
 		c.agent.logConnectionFailure(failureCount, "stage inputs", err)
-		if !sleep(ctx, computeRetryDelay(failureCount)) {
+		if !wait.Sleep(ctx, computeRetryDelay(failureCount)) {
 			return err
 		}
 	}

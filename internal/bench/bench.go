@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/load"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // waitingDelay keeps the tasks of Options.WaitingCount waiting throughout a run.
@@ -222,7 +223,7 @@ func (r *run) runPhase(ctx context.Context, phase load.Phase, isLast bool) (*Pha
 	usage := measureProcesses(ctx, r.cluster, phase.Warmup, phase.Duration)
 	profiles := make(chan error, 1)
 	go func() {
-		if !isLast || r.ProfileDuration == 0 || !sleep(ctx, phase.Warmup+max(0, phase.Duration-r.ProfileDuration)) {
+		if !isLast || r.ProfileDuration == 0 || !wait.Sleep(ctx, phase.Warmup+max(0, phase.Duration-r.ProfileDuration)) {
 			profiles <- nil
 			return
 		}
@@ -239,14 +240,4 @@ func (p *PhaseReport) writeSummary(output io.Writer) {
 		fmt.Fprintf(output, " %s %.2f (%d)", process.Name, process.Cores, process.ResidentBytes>>20)
 	}
 	fmt.Fprintln(output)
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -15,6 +15,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/history"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -174,13 +175,13 @@ func (c *check) endCall(submitted submission, task *umbrav1.Task, err error) {
 
 // finish ends the history with a listing of the sample, and checks it.
 func (c *check) finish(ctx context.Context) (*CheckReport, error) {
-	sleep(ctx, settleTime)
+	wait.Sleep(ctx, settleTime)
 	endTime := c.getTime()
 	if err := c.recordFinalState(ctx); err != nil {
 		c.addError("read the final state", err)
 	}
 	// Job events travel apart from the commits that they explain.
-	sleep(ctx, endTime+time.Second-c.getTime())
+	wait.Sleep(ctx, endTime+time.Second-c.getTime())
 	c.stop()
 	c.followers.Wait()
 	c.mutex.Lock()
@@ -220,7 +221,7 @@ func (c *check) recordFinalState(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	for !c.hasWatched(present.Sequences) {
-		if !sleep(ctx, 10*time.Millisecond) {
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			return fmt.Errorf("the watch did not reach the sequences %v", present.Sequences)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // ProcessUsage is what some local processes used during a phase.
@@ -30,9 +31,9 @@ type ProcessUsage struct {
 func measureProcesses(ctx context.Context, cluster *devcluster.Cluster, delay, duration time.Duration) <-chan []ProcessUsage {
 	result := make(chan []ProcessUsage, 1)
 	go func() {
-		sleep(ctx, delay)
+		wait.Sleep(ctx, delay)
 		before := readTotalUsage(cluster)
-		sleep(ctx, duration)
+		wait.Sleep(ctx, duration)
 		usage := readTotalUsage(cluster)
 		for index := range usage {
 			usage[index].Cores = max(0, usage[index].Cores-before[index].Cores) / duration.Seconds()

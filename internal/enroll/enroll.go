@@ -22,6 +22,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -73,10 +74,8 @@ func RunRenewal(ctx context.Context, credentials *pki.Credentials, dial DialFunc
 			slog.Error("the certificate has expired; join the cluster again", "node", credentials.Identity().String())
 			return
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, interval/2+rand.N(interval/2)) {
 			return
-		case <-time.After(interval/2 + rand.N(interval/2)):
 		}
 		if err := Renew(ctx, credentials, dial); err != nil && ctx.Err() == nil {
 			slog.Warn("certificate check failed", "expires_at", credentials.Certificate().NotAfter, "error", err)

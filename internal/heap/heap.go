@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -47,16 +49,6 @@ func Tune(ctx context.Context) {
 	}
 }
 
-// sleep waits for tuneInterval, and reports whether ctx is still live.
-func sleep(ctx context.Context) bool {
-	select {
-	case <-time.After(tuneInterval):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func readMetric(name string) uint64 {
 	samples := []metrics.Sample{{Name: name}}
 	metrics.Read(samples)
@@ -73,7 +65,7 @@ func paceCollections(ctx context.Context) {
 			percent = backstop
 			debug.SetGCPercent(percent)
 		}
-		if !sleep(ctx) {
+		if !wait.Sleep(ctx, tuneInterval) {
 			return
 		}
 		if allocatedBytes := readMetric(allocated); isCollectionDue(liveBytes, allocatedBytes-startBytes, time.Since(startTime)) {

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // maxReplicas bounds the voters of a shard.
@@ -154,7 +155,7 @@ func (s *Server) findLeader(ctx context.Context, shardID uint32) (string, error)
 		if leader := s.collectStatus(ctx).Shards[shardID].Leader; leader != "" {
 			return leader, nil
 		}
-		if !sleep(ctx, reconcileInterval) {
+		if !wait.Sleep(ctx, reconcileInterval) {
 			return "", status.Errorf(codes.Unavailable, "shard %d has no leader", shardID)
 		}
 	}
@@ -232,7 +233,7 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 	waitCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	for request.Shard >= s.loadView().shardCount && !s.collectStatus(waitCtx).Shards[request.Shard].Converged {
-		if !sleep(waitCtx, reconcileInterval) {
+		if !wait.Sleep(waitCtx, reconcileInterval) {
 			return nil, status.Errorf(codes.Unavailable, "the replicas of shard %d have not all joined yet; repeat the call", request.Shard)
 		}
 	}

@@ -61,6 +61,7 @@ func TestDeadServerAndLeaderAreReplacedUnderLoad(t *testing.T) {
 	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	requireCode(t, codes.FailedPrecondition, getError(c.operator.Cluster.RemoveServer(ctx, &umbrav1.RemoveServerRequest{Server: "s0"})))
 	c.destroyServer("s0")
+	requireCode(t, codes.FailedPrecondition, c.operator.RemoveServer(ctx, "s0", ""))
 	c.joinServer("s3")
 	requireCode(t, codes.OK, c.operator.RemoveServer(ctx, "s0", "s3"))
 

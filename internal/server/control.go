@@ -13,6 +13,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // controlService continues in policy.go.
@@ -74,7 +75,7 @@ func (s *controlService) TransferLeadership(ctx context.Context, request *umbrav
 	defer cancel()
 	err := group.TransferLeadership(ctx, request.Server)
 	for err == nil && group.Leader() == "" {
-		if !sleep(ctx, flushDelay) {
+		if !wait.Sleep(ctx, flushDelay) {
 			err = ctx.Err()
 		}
 	}

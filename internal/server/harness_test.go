@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const testTenant = "korin-survey"
@@ -181,7 +182,7 @@ func startLoad(t *testing.T, tenant *client.Client, spec *umbrav1.TaskSpec) (sto
 	result := make(chan error, 1)
 	var requestIDs []string
 	go func() {
-		for index := 0; sleep(stopCtx, 5*time.Millisecond); index++ {
+		for index := 0; wait.Sleep(stopCtx, 5*time.Millisecond); index++ {
 			requestID := fmt.Sprintf("load-%d", index)
 			if _, err := tenant.Submit(t.Context(), requestID, spec); err != nil {
 				result <- err

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -64,7 +65,7 @@ func (s *healthService) Watch(request *grpc_health_v1.HealthCheckRequest, stream
 				return err
 			}
 		}
-		if !sleep(stream.Context(), healthPollInterval) {
+		if !wait.Sleep(stream.Context(), healthPollInterval) {
 			return status.FromContextError(stream.Context().Err()).Err()
 		}
 	}

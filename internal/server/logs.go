@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -94,7 +95,7 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 			}
 		}
 	}
-	if isFinished = ledger.IsFinished(task); !isFinished && r.follow && !sleep(ctx, logPollsPerQuery*logPollInterval) {
+	if isFinished = ledger.IsFinished(task); !isFinished && r.follow && !wait.Sleep(ctx, logPollsPerQuery*logPollInterval) {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
 	return isFinished, err
@@ -117,7 +118,7 @@ func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object
 		if err != nil || !r.follow || ledger.IsFinished(task) {
 			return err
 		}
-		sleep(ctx, logPollInterval)
+		wait.Sleep(ctx, logPollInterval)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/shard"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // RecoverShard makes a stopped server's replica the only voter of a shard that
@@ -36,7 +37,7 @@ func forceSoleVoter(ctx context.Context, config Config, shardID uint32) (err err
 	if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.fs, Logger: s.logger, ForceRecovery: true}); err != nil {
 		return err
 	}
-	for sleep(ctx, flushDelay) {
+	for wait.Sleep(ctx, flushDelay) {
 		if replica := s.router.Replica(shardID); replica != nil && replica.LeaderView().Term != 0 {
 			return nil
 		}

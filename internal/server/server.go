@@ -35,6 +35,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/router"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -228,20 +229,10 @@ func (p publicServices) GetServiceInfo() map[string]grpc.ServiceInfo {
 // startLoop calls step at once, and then interval after each return, until the server closes.
 func (s *Server) startLoop(interval time.Duration, step func(context.Context)) {
 	s.loops.Go(func() {
-		for step(s.lifetime); sleep(s.lifetime, interval); {
+		for step(s.lifetime); wait.Sleep(s.lifetime, interval); {
 			step(s.lifetime)
 		}
 	})
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // Shutdown stops the server so that no request fails: it hands over the shards
@@ -252,7 +243,7 @@ func (s *Server) Shutdown() error {
 	s.gateway.Drain()
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownStepTimeout)
 	defer cancel()
-	for sleep(ctx, flushDelay) && s.callsInFlight.Load() > 0 {
+	for wait.Sleep(ctx, flushDelay) && s.callsInFlight.Load() > 0 {
 	}
 	time.Sleep(flushDelay)
 	return s.Close()

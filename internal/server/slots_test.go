@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // addShard adds the next shard, with new platforms that have cells.
@@ -72,7 +73,7 @@ func (c *testCluster) startRetryingLoad(firstIndex int) (stop func() int) {
 	for server := range c.config.Endpoints {
 		direct, token := umbrav1.NewTaskServiceClient(tenant.Connection(server)), client.NewTokenOption(c.config.OperatorToken)
 		workers.Go(func() {
-			for sleep(stopCtx, time.Millisecond) {
+			for wait.Sleep(stopCtx, time.Millisecond) {
 				request := newNumberedRequest(rand.IntN(firstIndex + 500))
 				request.Tenant = testTenant
 				if _, err := direct.SubmitTask(t.Context(), request, token); err != nil && !client.IsRetryable(err) {

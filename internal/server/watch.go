@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // unwatchedSequence stands in a cursor for a shard that the filter cannot match.
@@ -127,7 +128,7 @@ func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32
 			return sendErr
 		})
 		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.shardHealth[other].isAvailable.Load() })
-		if sendErr != nil || status.Code(err) != codes.Unavailable || !isOtherAvailable || !sleep(ctx, probeInterval) {
+		if sendErr != nil || status.Code(err) != codes.Unavailable || !isOtherAvailable || !wait.Sleep(ctx, probeInterval) {
 			return err
 		}
 	}
