@@ -17,14 +17,14 @@ func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return []mutation{
 		{name: "epoch-check", edits: []edit{
-			{"planner/checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
-			{"planner/checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
+			{"planner/custodian_checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
+			{"planner/custodian_checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
 			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch {", " {"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
 		{name: "verification-before-transfer", edits: []edit{
 			{"agent/core/commit.go", "case ledger.HasData(k.content) && k.replicas == nil:", "case ledger.HasData(k.content) && k.replicas == nil && k.purpose != PurposeHandoff:"},
-			{"planner/checkpoints.go", "c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
+			{"planner/custodian_checkpoints.go", "c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
 		{name: "fsync", edits: []edit{
 			{"consensus/wal/wal.go", "return writeAndSync(l.file, frame, l.length)", "_, writeErr := l.file.WriteAt(frame, l.length); return writeErr"},
