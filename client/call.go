@@ -22,6 +22,8 @@ const (
 	bulkSilenceTimeout = 2 * time.Second
 	// administrationSilenceTimeout applies to calls that wait for other servers or for cells.
 	administrationSilenceTimeout = 10 * time.Second
+	// maxImmediateAttempts bounds the load that one unavailable shard puts on the servers of the others.
+	maxImmediateAttempts = 3
 	// slowLinkBytesPerSecond sets the extra time that a large request gets.
 	slowLinkBytesPerSecond = 256 << 10
 )
@@ -29,7 +31,7 @@ const (
 // unaryCall makes the attempts of one call, at most one at a time on each server.
 //
 // A broken connection or a missing quorum moves the call to the next server at
-// once. Once every server has failed, or after overload, it waits for a random
+// once. Once a few servers have failed, or after overload, it waits for a random
 // time below an exponential bound.
 //
 // A server is silent if it has answered no call of this client for the silence
@@ -167,7 +169,7 @@ func (u *unaryCall) scheduleRetry(failed *attempt) {
 	u.failureCount++
 	if status.Code(failed.err) != codes.Unavailable {
 		u.pool.recordAnswer(failed.server, nil)
-	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%(len(u.pool.endpoints)-len(u.busyServers)) != 0 {
+	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%min(len(u.pool.endpoints)-len(u.busyServers), maxImmediateAttempts) != 0 {
 		u.timer.Reset(0)
 		return
 	}

@@ -23,6 +23,8 @@ type routeTable struct {
 	slots []uint32
 	// leaders is indexed by shard. An entry is nil if the leader is unknown, or is not among the endpoints.
 	leaders []*route
+	// addresses has "" for a shard of which the answering server knew no leader.
+	addresses []string
 }
 
 // route is the way to one shard. It fails apart from its server, which may serve other shards well.
@@ -82,6 +84,11 @@ func (p *endpointPool) findRoute(shard uint32) *route {
 	return nil
 }
 
+func (p *endpointPool) isLeaderless(shard uint32) bool {
+	table := p.routes.Load()
+	return table != nil && int(shard) < len(table.addresses) && table.addresses[shard] == ""
+}
+
 // recordRouteFailure steers requests away from server, and from leader, which may be nil, if that led to it.
 func (c *Client) recordRouteFailure(leader *route, server *endpoint) {
 	c.pool.recordFailure(server)
@@ -116,7 +123,7 @@ func (c *Client) fetchRoutes(ctx context.Context) {
 
 // replaceRoutes keeps the route to each leader that has not changed, and so its time of failure.
 func (p *endpointPool) replaceRoutes(response *umbrav1.GetRoutesResponse) {
-	previous, table := p.routes.Load(), &routeTable{slots: response.Slots, leaders: make([]*route, len(response.Leaders))}
+	previous, table := p.routes.Load(), &routeTable{slots: response.Slots, addresses: response.Leaders, leaders: make([]*route, len(response.Leaders))}
 	if previous != nil {
 		copy(table.leaders, previous.leaders)
 	}

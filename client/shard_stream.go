@@ -18,7 +18,11 @@ import (
 
 const (
 	maxStreamBatchRequests = 1024
-	// maxSilenceDoublings bounds the silence timeout of a stream at about 13 s.
+	// trialInterval spaces the requests that are sent for a shard that is down.
+	trialInterval = 50 * time.Millisecond
+	// probeDelay is the silence after which a stream asks whether its server still leads the shard.
+	probeDelay = 200 * time.Millisecond
+	// maxSilenceDoublings bounds the timeout of that probe at about 13 s.
 	maxSilenceDoublings = 5
 )
 
@@ -29,8 +33,12 @@ type shardQueue struct {
 	ready chan struct{}
 	// unsent is guarded by SubmitStream.mutex.
 	unsent []*Submission
-	// silenceCount counts the streams in a row that timed out. Each doubles the timeout, for a slow link's sake.
+	// silenceCount counts the streams in a row that timed out. Each doubles the probe's timeout, for a slow link's sake.
 	silenceCount atomic.Int32
+	// outage is the error of the last response, if that had nothing but codes.Unavailable.
+	outage atomic.Pointer[error]
+	// lastTrialTime belongs to the sender.
+	lastTrialTime time.Time
 }
 
 func (q *shardQueue) wake() {
@@ -48,6 +56,21 @@ func (q *shardQueue) takeUnsent() []*Submission {
 	return unsent
 }
 
+// shedDuringOutage returns the submissions to send. While the shard is down, all but an
+// occasional one fail in the client, so that their retries load no server of another shard.
+func (q *shardQueue) shedDuringOutage(submissions []*Submission) []*Submission {
+	outage := q.outage.Load()
+	if outage == nil || len(submissions) == 0 || !q.client.pool.isLeaderless(q.shard) {
+		return submissions
+	}
+	sentCount := 0
+	if time.Since(q.lastTrialTime) >= trialInterval {
+		sentCount, q.lastTrialTime = 1, time.Now()
+	}
+	q.retrySubmissions(submissions[sentCount:], *outage)
+	return submissions[:sentCount]
+}
+
 // sendBatches replaces the stream when it has failed, or when the shard's leader has changed.
 func (q *shardQueue) sendBatches() {
 	var stream *shardStream
@@ -58,7 +81,7 @@ func (q *shardQueue) sendBatches() {
 			q.failSubmissions(q.takeUnsent(), status.FromContextError(q.lifetime.Err()).Err())
 			return
 		}
-		for batch := range slices.Chunk(q.takeUnsent(), maxStreamBatchRequests) {
+		for batch := range slices.Chunk(q.shedDuringOutage(q.takeUnsent()), maxStreamBatchRequests) {
 			leader := q.client.pool.findRoute(q.shard)
 			if stream != nil && leader != nil && leader.server != stream.server {
 				stream.closeSend()
@@ -100,12 +123,29 @@ func (q *shardQueue) newStream(leader *route) *shardStream {
 		s.server = leader.server
 	}
 	s.ctx, s.cancel = context.WithCancelCause(q.lifetime)
-	s.watchdog = time.AfterFunc(s.getSilenceTimeout(), func() { s.cancel(errSilent) })
+	s.watchdog = time.AfterFunc(probeDelay, s.probeServer)
 	return s
 }
 
-func (s *shardStream) getSilenceTimeout() time.Duration {
-	return initialSilenceTimeout << min(s.queue.silenceCount.Load(), maxSilenceDoublings)
+// probeServer ends a silent stream, unless its server is only busy: resending would then add to the load.
+func (s *shardStream) probeServer() {
+	ctx, cancel := context.WithTimeout(s.ctx, initialSilenceTimeout<<min(s.queue.silenceCount.Load(), maxSilenceDoublings))
+	defer cancel()
+	routes, err := umbrav1.NewTaskServiceClient(s.server.connection).GetRoutes(ctx, &umbrav1.GetRoutesRequest{}, s.queue.client.token)
+	// Only overload says that a server which fails the probe is alive.
+	isBusy := status.Code(err) == codes.ResourceExhausted
+	if leaders := routes.GetLeaders(); int(s.queue.shard) < len(leaders) {
+		isBusy = s.route == nil || leaders[s.queue.shard] == s.server.address
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case len(s.pending) == 0:
+	case isBusy:
+		s.watchdog.Reset(probeDelay)
+	default:
+		s.cancel(errSilent)
+	}
 }
 
 // addPending returns false if the stream has failed.
@@ -116,7 +156,7 @@ func (s *shardStream) addPending(batch []*Submission) bool {
 		return false
 	}
 	if len(s.pending) == 0 {
-		s.watchdog.Reset(s.getSilenceTimeout())
+		s.watchdog.Reset(probeDelay)
 	}
 	s.pending = append(s.pending, batch...)
 	return true
@@ -176,10 +216,13 @@ func (s *shardStream) receiveResults() error {
 func (s *shardStream) trackAvailability(answered []*Submission) {
 	now := s.queue.client.pool.readClock()
 	switch {
+	case len(answered) == 0:
 	case slices.ContainsFunc(answered, func(submission *Submission) bool { return status.Code(submission.Err) != codes.Unavailable }):
 		s.unavailableSince = 0
+		s.queue.outage.Store(nil)
 	case s.unavailableSince == 0:
 		s.unavailableSince = now
+		s.queue.outage.Store(new(answered[0].Err))
 	case now-s.unavailableSince > int64(initialSilenceTimeout):
 		s.cancel(errSilent)
 	}
@@ -202,7 +245,7 @@ func (s *shardStream) takeAnswered(results []*umbrav1.SubmitResult) ([]*Submissi
 		s.firstIndex++
 	}
 	if len(s.pending) > 0 {
-		s.watchdog.Reset(s.getSilenceTimeout())
+		s.watchdog.Reset(probeDelay)
 	} else {
 		s.watchdog.Stop()
 	}
@@ -225,8 +268,5 @@ func (s *shardStream) fail(err error) {
 	if status.Code(err) == codes.Unavailable {
 		s.queue.client.recordRouteFailure(s.route, s.server)
 	}
-	for _, submission := range unanswered {
-		submission.SubmitResult = SubmitResult{Err: err}
-	}
-	s.queue.settleSubmissions(unanswered)
+	s.queue.retrySubmissions(unanswered, err)
 }

@@ -17,7 +17,7 @@ type Submission struct {
 	// Tag is for the caller's use.
 	Tag any
 	SubmitResult
-	// RetryCount is the number of times that the request was sent again.
+	// RetryCount is the number of attempts that failed with a retryable error.
 	RetryCount int
 
 	// firstFailureTime is an offset from endpointPool.epoch, or 0.
@@ -87,6 +87,14 @@ func (s *SubmitStream) failSubmissions(submissions []*Submission, err error) {
 	if len(submissions) > 0 {
 		s.options.OnResults(submissions)
 	}
+}
+
+// retrySubmissions treats err as the result of an attempt of each submission.
+func (s *SubmitStream) retrySubmissions(submissions []*Submission, err error) {
+	for _, submission := range submissions {
+		submission.SubmitResult = SubmitResult{Err: err}
+	}
+	s.settleSubmissions(submissions)
 }
 
 // settleSubmissions delivers the results that are final, and sends the other requests again.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,7 @@ func newTaskWatchCommand() *cobra.Command {
 
 func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.WatchTasksRequest) error {
 	cursor := request.Cursor
+	var unavailableShards []uint32
 	for response, err := range cluster.Watch(command.Context(), request) {
 		if err != nil {
 			if cursor != "" && status.Code(err) != codes.OutOfRange {
@@ -67,7 +69,10 @@ func watchFilter(command *cobra.Command, cluster *connection, request *umbrav1.W
 				}
 			}
 		}
-		cursor = response.Cursor
+		if len(response.UnavailableShards) > 0 && !slices.Equal(response.UnavailableShards, unavailableShards) {
+			fmt.Fprintf(command.ErrOrStderr(), "The shards %v are unavailable; their changes follow when they return.\n", response.UnavailableShards)
+		}
+		cursor, unavailableShards = response.Cursor, response.UnavailableShards
 	}
 	return nil
 }

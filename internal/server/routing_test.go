@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
@@ -139,6 +141,7 @@ func TestListAndWatchNameTheMissingShard(t *testing.T) {
 			t.Errorf("error = %v, expected codes.Unavailable with the name of shard 1", err)
 		}
 	}
+	clustertest.WaitUntil(t, "the open watch names shard 1", func() bool { return slices.Equal(requireValue(watch.Recv()).UnavailableShards, []uint32{1}) })
 }
 
 func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *testing.T) {
@@ -163,4 +166,19 @@ func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *tes
 		requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
 	}
 	clustertest.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(requireValue(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
+}
+
+func TestSubmitStreamLeavesAnIsolatedLeader(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 3, provision.Options{})
+	c.publishCells("p0")
+	results := make(chan *client.Submission, 1)
+	stream := c.tenant.OpenSubmitStream(t.Context(), client.StreamOptions{OnResults: func(submissions []*client.Submission) { results <- submissions[0] }})
+	for index := range 2 {
+		stream.Submit(&client.Submission{Request: newNumberedRequest(index)})
+		requireCode(t, codes.OK, (<-results).Err)
+		if index == 0 {
+			c.nodes[c.waitForLeader(0)].config.Injector.SetState(fault.State{BlockInbound: true, BlockOutbound: true})
+		}
+	}
 }

@@ -148,7 +148,13 @@ func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
 		return errResumeWatch
 	}
 	w.sequences[shard] = result.Sequence
-	return w.stream.Send(newWatchResponse(commits, w.sequences))
+	response := newWatchResponse(commits, w.sequences)
+	for other, sequence := range w.sequences {
+		if uint32(other) != shard && sequence != unwatchedSequence && !w.shardHealth[other].isAvailable.Load() {
+			response.UnavailableShards = append(response.UnavailableShards, uint32(other))
+		}
+	}
+	return w.stream.Send(response)
 }
 
 func newWatchResponse(commits []*umbrav1.Commit, sequences []uint64) *umbrav1.WatchTasksResponse {

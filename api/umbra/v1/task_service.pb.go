@@ -1276,9 +1276,11 @@ type WatchTasksResponse struct {
 	Commits []*Commit `protobuf:"bytes,1,rep,name=commits,proto3" json:"commits,omitempty"`
 	Cursor  string    `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// For each shard, the sequence that cursor stands for.
-	Sequences     []uint64 `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sequences []uint64 `protobuf:"varint,3,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// The watched shards that do not answer. Their commits follow, without a gap, when they return.
+	UnavailableShards []uint32 `protobuf:"varint,4,rep,packed,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *WatchTasksResponse) Reset() {
@@ -1328,6 +1330,13 @@ func (x *WatchTasksResponse) GetCursor() string {
 func (x *WatchTasksResponse) GetSequences() []uint64 {
 	if x != nil {
 		return x.Sequences
+	}
+	return nil
+}
+
+func (x *WatchTasksResponse) GetUnavailableShards() []uint32 {
+	if x != nil {
+		return x.UnavailableShards
 	}
 	return nil
 }
@@ -1501,11 +1510,12 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x11WatchTasksRequest\x12,\n" +
 	"\x06filter\x18\x01 \x01(\v2\x14.umbra.v1.TaskFilterR\x06filter\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
-	"\rinclude_cells\x18\x03 \x01(\bR\fincludeCells\"v\n" +
+	"\rinclude_cells\x18\x03 \x01(\bR\fincludeCells\"\xa5\x01\n" +
 	"\x12WatchTasksResponse\x12*\n" +
 	"\acommits\x18\x01 \x03(\v2\x10.umbra.v1.CommitR\acommits\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x1c\n" +
-	"\tsequences\x18\x03 \x03(\x04R\tsequences\"\xb6\x01\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\x12-\n" +
+	"\x12unavailable_shards\x18\x04 \x03(\rR\x11unavailableShards\"\xb6\x01\n" +
 	"\x06Commit\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
