@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -101,7 +100,17 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 // forces, in a transaction of its own. It drops those that are not the cell's newest.
 func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
 	result := &ledgerpb.Result{}
+	var updates []limitUpdate
+	commitUpdates := func() {
+		if err := p.commitLimits(now, updates); err != nil {
+			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+		}
+		updates = nil
+	}
 	for _, publication := range command.Publications {
+		if len(updates) == maxLimitUpdates || slices.ContainsFunc(updates, func(update limitUpdate) bool { return update.record.Name == publication.Cell }) {
+			commitUpdates()
+		}
 		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
 		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
@@ -120,10 +129,9 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		if cell != nil {
 			record.Limits = cell.dampLimits(now, record.Limits, record.Telemetry)
 		}
-		if err := p.commitLimits(now, cell, record); err != nil {
-			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-		}
+		updates = append(updates, limitUpdate{cell: cell, record: record})
 	}
+	commitUpdates()
 	return result
 }
 
@@ -191,24 +199,6 @@ func appendLimit(limits []*ledgerpb.LimitStep, start int64, limit timeline.Load)
 	return append(limits, &ledgerpb.LimitStep{Start: start, Power: limit.Power, Heat: limit.Heat})
 }
 
-// commitLimits commits record, the next record of cell, with the shedding that
-// its limits force. cell is nil for a new cell.
-func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
-	transaction := p.newTransaction(now)
-	transaction.Cells = []*ledgerpb.Cell{record}
-	if cell != nil && cell.TaskCount() > 0 {
-		limits, budget := ledger.ComputeCustomerLimits(record), &p.scratch.budget
-		budget.CopyFrom(&cell.Timeline, now)
-		budget.SetLimits(limits)
-		if _, found := budget.FindOvercommit(now); found {
-			plan := p.newCellPlan(now, cell)
-			plan.shedTo(limits)
-			transaction.Tasks = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
-		}
-	}
-	return p.commit(transaction)
-}
-
 // getValidity returns when the cell's telemetry becomes stale, or Never. A cell
 // that is not connected gets no new work and would not hear of any shedding, so
 // it keeps its limits until it returns.
@@ -235,5 +225,5 @@ func (p *Planner) fallBackToSafeLimits(now int64, cell *cellEntry) {
 	for _, step := range cell.Record.Limits {
 		record.Limits = appendLimit(record.Limits, step.Start, timeline.Load{Power: min(step.Power, ceiling.Power), Heat: min(step.Heat, ceiling.Heat)})
 	}
-	_ = p.commitLimits(now, cell, record)
+	_ = p.commitLimits(now, []limitUpdate{{cell: cell, record: record}})
 }

@@ -88,6 +88,6 @@ func (c *cellEntry) dampLimits(now int64, published []*ledgerpb.LimitStep, telem
 func (p *Planner) releaseLimits(now int64, cell *cellEntry) {
 	record, o := copyCell(cell.Record), &cell.cut.oscillation
 	if record.Limits, o.published = o.published, nil; !record.TelemetryStale {
-		_ = p.commitLimits(now, cell, record)
+		_ = p.commitLimits(now, []limitUpdate{{cell: cell, record: record}})
 	}
 }

@@ -40,6 +40,7 @@ type Planner struct {
 	margins     margins
 	relocations relocations
 	scratch     scratch
+	executor    Executor
 
 	leaderSince int64
 	// audit is the record of the command in progress, until its first transaction takes it.

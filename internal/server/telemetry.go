@@ -11,8 +11,8 @@ import (
 )
 
 // publicationsPerCommand bounds the time for which one command holds a shard's planner.
-// A cut of full cells takes 0.25 ms each, and its first cells commit while the rest are planned.
-const publicationsPerCommand = 8
+// The first cells of a cut then commit while the rest are planned.
+const publicationsPerCommand = 16
 
 type telemetryService struct {
 	umbrav1.UnimplementedTelemetryServiceServer

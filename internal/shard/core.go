@@ -84,6 +84,8 @@ type Core struct {
 	planner *planner.Planner
 	// runInBackground, if set, soon calls its argument or a later one on another goroutine.
 	runInBackground func(func())
+	// executor, if set, lets the planner use other goroutines.
+	executor planner.Executor
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -241,6 +243,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		if event.Ready {
 			c.leadership.Term = event.Term
 			c.pipeline.proposer = &proposer{log: c.log, term: event.Term}
+			c.planner.SetExecutor(c.executor)
 			c.planner.BecomeLeader(c.getTime())
 			c.firstTickTime = c.getTime() + firstTickDelay
 		}

@@ -97,6 +97,7 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(err, r.store.Close())
 	}
 	r.core.SetLog(r.group)
+	r.core.executor = runConcurrently
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
 	r.stats.Store(new(r.core.Stats()))
 	ctx, stop := context.WithCancel(context.Background())
