@@ -176,7 +176,7 @@ def check_limit_cuts(history: History) -> Violations:
 
 
 def check_quotas(history: History) -> Violations:
-    """The tasks of a tenant that hold a reservation fit its quota of running power, over all shards."""
+    """The tasks of a tenant that hold a reservation, also for a move, fit its quota of running power, over all shards."""
     commits = sorted(history.commits[0], key=lambda commit: parse_time(commit["time"]))
     tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
     for tenant in CAPPED_TENANTS:
@@ -185,7 +185,7 @@ def check_quotas(history: History) -> Violations:
         for commit in commits:
             for task in (task for task in commit.get("tasks", []) if task["tenant"] == tenant):
                 powers.pop(get_key(task), None)
-                if "reservation" in task:
+                if any(segments for _, segments in list_reservations(task)):
                     powers[get_key(task)] = task["spec"]["powerWatts"]
             total, time = sum(powers.values()), parse_time(commit["time"])
             excess_start = (excess_start or time) if total > CAPPED_POWER_WATTS else None

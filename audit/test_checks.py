@@ -145,7 +145,7 @@ WRONG_LINK = json.dumps({"index": 1, "epoch": 1, "previous": "other", "before": 
 CAPPED_TASK = {
     "tenant": CAPPED_TENANTS[0],
     "requestId": "large",
-    "reservation": [],
+    "move": {"reservation": [{}]},
     "spec": {"powerWatts": CAPPED_POWER_WATTS + 1},
 }
 MUTATIONS: list[tuple[str, str, Any]] = [
