@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "{{ $labels.replica }} does not count toward the quorum of shard {{ $labels.shard }}."
           runbook: docs/monitoring.md#umbrareplicainactive
+      - alert: UmbraDiskFilling
+        expr: predict_linear(umbra_server_disk_available_bytes[30m], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 6 hours."
+          runbook: docs/monitoring.md#umbradiskfilling
       - alert: UmbraReplicaDiskFailing
         expr: umbra_replica_disk_healthy == 0
         for: 1m

@@ -10,6 +10,7 @@ tests:
       # One server that reaches no leader does not make the shard unavailable.
       - {series: 'umbra_server_shard_available{shard="0", instance="b"}', values: 0x70}
       - {series: 'umbra_replica_active{shard="0", replica="a"}', values: 0x5 1x65}
+      - {series: 'umbra_server_disk_available_bytes{instance="a"}', values: 100000-10x70}
       - {series: 'umbra_replica_disk_healthy{shard="0", replica="a"}', values: 1x70}
       - {series: 'umbra_replica_clock_trusted{shard="0", replica="a"}', values: 1x70}
       - {series: 'umbra_shard_planner_errors_total{shard="0"}', values: 0x70}
@@ -34,6 +35,7 @@ tests:
       - {series: 'up{job="umbra-server", instance="a"}', values: 0x70}
       - {series: 'umbra_server_shard_available{shard="0", instance="b"}', values: 0x70}
       - {series: 'umbra_replica_active{shard="0", replica="a"}', values: 0x70}
+      - {series: 'umbra_server_disk_available_bytes{instance="a"}', values: 100000-1000x70}
       - {series: 'umbra_replica_disk_healthy{shard="0", replica="a"}', values: 0x70}
       - {series: 'umbra_replica_clock_trusted{shard="0", replica="a"}', values: 0x70}
       - {series: 'umbra_shard_planner_errors_total{shard="0"}', values: 0x65 1x5}
@@ -52,6 +54,7 @@ tests:
           - {labels: '{alertname="UmbraShardUnavailable", severity="critical"}', value: 1}
           - {labels: '{alertname="UmbraServerDown", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraReplicaInactive", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraDiskFilling", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraReplicaDiskFailing", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraReplicaClockWrong", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraPlannerErrors", severity="critical"}', value: 1}

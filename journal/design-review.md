@@ -72,5 +72,8 @@ by layer, and the files that had two jobs or half of one were split or merged. `
 
 - An artifact cannot be deleted before the deadline of any task that named it, even a finished one. Releasing it earlier
   needs the ledger of one shard to know the tasks of the others.
+- No quota bounds a tenant's finished tasks, so one that floods can fill the servers' disks within the retention. Replicas
+  expire records at their own times, which a quota in the ledger cannot depend on. An alert now warns six hours ahead.
+- A tenant's calls are bounded in number and in size, but not in the product of the two while they are being received.
 - A token without `--lifetime` does not expire. An expiry by default would be an outage by default.
 - `store` imports `consensus` for two types and a constant, and `server` imports `agent/core` for one priority.
