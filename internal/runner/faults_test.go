@@ -25,7 +25,7 @@ import (
 var (
 	longFlag        = flag.Bool("faults.long", false, "run the fault runs that take minutes")
 	seedFlag        = flag.Uint64("faults.seed", 1, "seed of the workloads and of the random faults")
-	concurrencyFlag = flag.Int("faults.concurrency", min(4, max(1, runtime.GOMAXPROCS(0)/2)), "number of loaded clusters that run at once")
+	concurrencyFlag = flag.Int("faults.concurrency", min(4, max(2, runtime.GOMAXPROCS(0)/2)), "number of loaded clusters that run at once")
 	outputFlag      = flag.String("faults.output", "", "keep the results in this directory")
 )
 
@@ -51,8 +51,6 @@ type faultRun struct {
 	keepsCanaries bool
 	// diskBytes is passed to Options.
 	diskBytes int64
-	// isQuick selects the run without -faults.long.
-	isQuick bool
 }
 
 func (r faultRun) execute(t *testing.T) { r.play(t) }
@@ -101,7 +99,7 @@ func requireFirstEpoch(t *testing.T, events []history.JobEvent) {
 // limit the fault runs of all the package's tests, and all their runs of any kind.
 var (
 	getFaultRunSlots = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag) })
-	getClusterSlots  = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag+2) })
+	getClusterSlots  = sync.OnceValue(func() chan struct{} { return make(chan struct{}, *concurrencyFlag+1) })
 )
 
 // acquireSlot holds a slot until the test and its clusters have ended.
@@ -175,18 +173,18 @@ func listFaultRuns() []faultRun {
 		oscillation = append(oscillation, newPowerStep(2+float64(step)/4, []float64{0.4, 1}[step%2], "p0"))
 	}
 	return []faultRun{
-		{name: "leader_killed_paused_and_isolated", isQuick: true, loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
+		{name: "leader_killed_paused_and_isolated", loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
 			newPowerStep(2, 0.65, "p0", "p1"), newFault(2, kill, leader, 1), newFault(6, pause, leader, 2), newFault(9, isolate, leader, 3),
 			newPowerStep(10, 1, "p0", "p1"), newOneWayPartition(13, leader, scenario.DirectionInbound, 2), newOneWayPartition(16, leader, scenario.DirectionOutbound, 2),
 		}},
-		{name: "replica_disks_wiped_corrupted_and_rolled_back", isQuick: true, loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
+		{name: "replica_disks_wiped_corrupted_and_rolled_back", loadSeconds: 18, keepsInstances: true, events: []scenario.Event{
 			newFault(2, wipe, leader, 0), newFault(7, corrupt, follower, 0), newFault(11, rollback, leader, 3),
 		}},
 		{name: "server_disks_and_clocks_fail", loadSeconds: 20, keepsInstances: true, events: []scenario.Event{
 			newSlowDisk(2, leader, 60, 3), newClockOffset(6, leader, 3600, 3), newClockOffset(10, leader, -3600, 3),
 			newSlowDisk(14, follower, 0.2, 2), newFault(17, fullDisk, leader, 2),
 		}},
-		{name: "cells_killed_paused_isolated_and_wiped", isQuick: true, loadSeconds: 20, events: []scenario.Event{
+		{name: "cells_killed_paused_isolated_and_wiped", loadSeconds: 20, events: []scenario.Event{
 			newCanary(0, "p0-c0", 8), newCanary(0, "p1-c0", 8), newCanary(0, "p2-c0", 8), newCanary(0, "p0-c1", 12),
 			newFault(3, kill, "p0-c0", 1), newFault(4, isolate, "p1-c0", 12), newPowerStep(5, 0.5, "p1"), newFault(4, pause, "p2-c0", 12),
 			newFault(10, wipe, "p0-c1", 0), newPowerStep(16, 1, "p1"),
@@ -197,12 +195,12 @@ func listFaultRuns() []faultRun {
 			// The corruption follows the repair of the rollback. Together they could destroy all three copies.
 			newCanary(6, "p0-c0", 10), newFault(11, corrupt, "p0", 0), newFault(11.1, kill, "p0-c0", 0),
 		}},
-		{name: "chunks_corrupted_in_transit_and_at_rest", isQuick: true, loadSeconds: 14, events: []scenario.Event{
+		{name: "chunks_corrupted_in_transit_and_at_rest", loadSeconds: 14, events: []scenario.Event{
 			// The first job's copies and its move are corrupted on the way. The second must resume from another platform's copy.
 			newCanary(0, "p1-c0", 10), newFault(0, scenario.ActionCorruptTransfer, "p1", 8), &scenario.Degrade{Header: atSecond(3), Cell: "p1-c0"},
 			newCanary(5, "p0-c0", 10), newFault(10, corrupt, "p0", 0), newFault(10.1, kill, "p0-c0", 0),
 		}},
-		{name: "whole_cluster_loses_power", isQuick: true, loadSeconds: 14, events: []scenario.Event{
+		{name: "whole_cluster_loses_power", loadSeconds: 14, events: []scenario.Event{
 			newCanary(0, "p0-c0", 8), newFault(4, kill, servers, 3), newFault(4, kill, "p0", 2), newFault(4, kill, "p1", 3), newFault(4, kill, "p2", 4),
 			newPowerStep(5, 0.65, "p1"),
 		}},
@@ -219,7 +217,7 @@ func listFaultRuns() []faultRun {
 
 func TestFaultRuns(t *testing.T) {
 	t.Parallel()
-	executeRuns(t, slices.DeleteFunc(listFaultRuns(), func(run faultRun) bool { return !run.isQuick && !*longFlag }))
+	executeRuns(t, listFaultRuns())
 }
 
 func TestLongFaultRunsOnThreeShards(t *testing.T) {
