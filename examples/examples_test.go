@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -153,7 +154,12 @@ func TestSQLiteGivesIdenticalResultsAfterMovesAndCellLoss(t *testing.T) {
 	total := "TOTAL=" + strconv.Itoa(100_000)
 
 	cluster.runReference("sqlite/task.yaml", "--env", total)
-	cluster.runTenantCommand("task", "submit", "sqlite/task.yaml", "--id", "disturbed", "--env", total, "--checkpoint-interval", "1s")
+	// However quick the job is, it must not end before its last disturbance.
+	taskFile, err := os.ReadFile("sqlite/task.yaml")
+	requireNoError(t, err)
+	_, script, _ := strings.Cut(string(taskFile), "- |\n")
+	script += `until [ "$UMBRA_EPOCH" -ge ` + strconv.Itoa(moveCount+2) + " ]; do sleep 0.1; done"
+	cluster.runTenantCommand("task", "submit", "sqlite/task.yaml", "--id", "disturbed", "--env", total, "--checkpoint-interval", "1s", "--", "sh", "-ec", script)
 
 	cluster.requireIdenticalResults(2)
 }

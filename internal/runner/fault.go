@@ -228,18 +228,27 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		return nil
 	}
 	state := mergeStates(faults)
+	mayExit := state.DiskFull
 	if s.DiskBytes > 0 {
 		if err := process.SetDiskFull(state.DiskFull); err != nil {
 			return err
 		}
+		state.DiskFull = false
 	}
+	isPaused := slices.ContainsFunc(faults, func(active *activeFault) bool { return active.Action == scenario.ActionPause })
+	err := s.controlProcess(ctx, process, state, isPaused, mayRestart)
+	if err != nil && mayExit && process.WaitForExit(ctx) {
+		return nil // handleExit has it restarted when the fault ends.
+	}
+	return err
+}
+
+func (s *faultSet) controlProcess(ctx context.Context, process *devcluster.Process, state fault.State, isPaused, mayRestart bool) error {
 	if process.FindProcessID() == 0 {
 		if !mayRestart {
 			return nil
 		}
-		if err := process.Start(ctx); err != nil && state.DiskFull && s.DiskBytes > 0 {
-			return nil // handleExit has the process restarted when the fault ends.
-		} else if err != nil {
+		if err := process.Start(ctx); err != nil {
 			return err
 		}
 		if s.ConfigPath != "" {
@@ -249,12 +258,11 @@ func (s *faultSet) applyFaults(ctx context.Context, process *devcluster.Process,
 		}
 	}
 	// A paused process gets its injected state when the pause ends.
-	if slices.ContainsFunc(faults, func(active *activeFault) bool { return active.Action == scenario.ActionPause }) {
+	if isPaused {
 		process.SendSignal(syscall.SIGSTOP)
 		return nil
 	}
 	process.SendSignal(syscall.SIGCONT)
-	state.DiskFull = state.DiskFull && s.DiskBytes == 0
 	return process.GetController().SetState(ctx, state)
 }
 
