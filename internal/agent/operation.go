@@ -38,8 +38,11 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	case core.OperationList:
 		result.Versions, err = c.listVersions()
 	case core.OperationDelete:
-		id := checkpoint.ObjectID(operation.ID)
-		err = c.releaseVersions(id, nil, func() error { return c.store.ReleaseObject(id) })
+		id, release := checkpoint.ObjectID(operation.ID), c.store.ReleaseObject
+		if operation.KeepsLogs {
+			release = c.store.ReleaseAllButLogs
+		}
+		err = c.releaseVersions(id, nil, func() error { return release(id) })
 	}
 	if err != nil {
 		result.Status, result.Message = classifyError(err), err.Error()

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/durable"
 )
@@ -63,5 +64,19 @@ func (d logDirectory) readFile(_ context.Context, path string, offset int64, des
 	}
 	defer file.Close()
 	_, err = io.Copy(destination, io.NewSectionReader(file, offset, MaxTreeBytes))
+	return err
+}
+
+// removeAllButLogs empties the object's directory, and removes it unless it holds logs.
+func (o *object) removeAllButLogs() error {
+	names, err := listDirectory(o.directory)
+	if err == nil && !slices.Contains(names, logDirectoryName) {
+		return os.RemoveAll(o.directory)
+	}
+	for _, name := range names {
+		if name != logDirectoryName {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(o.directory, name)))
+		}
+	}
 	return err
 }

@@ -47,6 +47,11 @@ func (s *Store) ReleaseState(ctx context.Context, id ObjectID) error {
 // ReleaseObject deletes an object. A version that is being written meanwhile
 // survives, and needs another release.
 func (s *Store) ReleaseObject(id ObjectID) error {
+	return errors.Join(os.RemoveAll(s.GetLogDirectory(id)), s.ReleaseAllButLogs(id))
+}
+
+// ReleaseAllButLogs is ReleaseObject, except that it leaves what [Store.KeepLogs] has stored.
+func (s *Store) ReleaseAllButLogs(id ObjectID) error {
 	o := s.acquireObject(id)
 	_, err := o.removeVersions(func(Version) bool { return true })
 	o.requestSweep()
@@ -172,7 +177,7 @@ func (o *object) compact(ctx context.Context) error {
 }
 
 // sweep deletes temporary files and the packs that no version reads from, or
-// the whole directory if no version is left. The object must have no user.
+// all but the logs if no version is left. The object must have no user.
 func (o *object) sweep() error {
 	versions, err := o.store.listVersions(o.id)
 	if err != nil {
@@ -180,7 +185,7 @@ func (o *object) sweep() error {
 	}
 	if len(versions) == 0 {
 		o.updateHealth(func(h *health) { *h = health{} })
-		return os.RemoveAll(o.directory)
+		return o.removeAllButLogs()
 	}
 	liveChunks, err := o.groupLiveChunks()
 	if err != nil {

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -107,5 +108,19 @@ func TestScrubReportsDamageAndFetchRepairsIt(t *testing.T) {
 				requireRestores(t, cell.store, version, source)
 			})
 		}
+	}
+}
+
+func TestKeptLogsOutliveVersionsButNotTheObject(t *testing.T) {
+	store, source := NewStore(t.TempDir()), createSource(t, 10_000)
+	captureState(t, store, source, 1)
+	requireNoError(t, errors.Join(store.KeepLogs(testObject, source.directory), store.ReleaseAllButLogs(testObject)))
+	requireSameDirectory(t, store.GetLogDirectory(testObject), source.directory)
+	if names := listFilesWithSuffix(t, store, ""); len(names) != 1 {
+		t.Errorf("files = %v, expected only the logs", names)
+	}
+	requireNoError(t, store.ReleaseObject(testObject))
+	if ids, err := store.ListObjects(); len(ids) != 0 || err != nil {
+		t.Errorf("objects = %v, error = %v, expected none", ids, err)
 	}
 }

@@ -101,7 +101,8 @@ type Operation struct {
 	PartCount int
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
-	// KeepsLogs tells a stop that the task has finished without this instance's result, so that its logs stay with the object.
+	// KeepsLogs tells a stop that the task has finished without this instance's result, so that
+	// its logs stay with the object. It tells a deletion to leave those logs.
 	KeepsLogs bool
 	// Scrub makes a check read every chunk.
 	Scrub bool

@@ -35,6 +35,8 @@ type object struct {
 	replica *ledgerpb.Replica
 	// isStored is set if the chunk store may hold something of the object.
 	isStored bool
+	// hasOnlyLogs is set once releaseAbandonedData has deleted the rest.
+	hasOnlyLogs bool
 	// checked is the version last looked for, and isHeld tells whether it was there.
 	checked *ledgerpb.Content
 	isHeld  bool
@@ -157,6 +159,7 @@ func (c *Cell) advanceObject(o *object) {
 	case o.record == nil:
 		c.releaseObject(o)
 	case !ledger.HasData(content):
+		c.releaseAbandonedData(o)
 	case !isSameContent(o.checked, content):
 		// A copy that the ledger does not count must be read before the cell claims it.
 		c.startObjectOperation(o, &Operation{
@@ -211,6 +214,16 @@ func (c *Cell) releaseObject(o *object) {
 	}
 }
 
+// releaseAbandonedData deletes the unacknowledged versions of a task that has
+// finished without any checkpoint. Its object remains only for its logs.
+func (c *Cell) releaseAbandonedData(o *object) {
+	j := c.findJob(o.id)
+	isInUse := o.pushCount > 0 || j != nil && (j.operation != nil || j.directoryOwner != nil)
+	if o.record.ExpiresAt != 0 && o.record.Name == "" && o.isStored && !o.hasOnlyLogs && !isInUse && !c.isReconciling() {
+		c.startObjectOperation(o, &Operation{Kind: OperationDelete, KeepsLogs: true})
+	}
+}
+
 func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	operation.ID, o.operation, o.isCancelled = o.id, operation, false
 	operation.DataBytes = o.record.GetReservedBytes()
@@ -235,7 +248,7 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	c.wakeJob(o.id)
 	switch {
 	case operation.Kind == OperationDelete && result.Status == StatusOK:
-		o.isStored, o.isSuspect = false, false
+		o.isStored, o.hasOnlyLogs, o.isSuspect = operation.KeepsLogs, operation.KeepsLogs, false
 	case operation.Kind == OperationCheck && o.isCancelled:
 	case operation.Kind == OperationCheck && result.Status == StatusLost:
 		o.checked, o.isHeld = operation.Content, false

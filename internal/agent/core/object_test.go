@@ -113,3 +113,19 @@ func TestReconciliationDeletesNothingAndListsEverything(t *testing.T) {
 		t.Error("garbage is not collected after the reconciliation")
 	}
 }
+
+func TestObjectOfTaskCancelledBeforeItsFirstCheckpointKeepsOnlyLogs(t *testing.T) {
+	h := newHarness(t)
+	task, object := h.startJob(1, hour)
+	h.checkpoint()
+	object.ExpiresAt = hour
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{task.Id}, Objects: []*pb.Object{object}})
+	h.expectNoOperation(core.OperationDelete)
+	h.complete(core.OperationStop, core.Result{})
+	first := h.complete(core.OperationDelete, core.Result{})
+	h.expectNoOperation(core.OperationDelete)
+	h.apply(&agentpb.ScheduleUpdate{RemovedObjectIds: []uint64{object.Id}})
+	if last := h.complete(core.OperationDelete, core.Result{}); !first.KeepsLogs || last.KeepsLogs {
+		t.Errorf("KeepsLogs = %t and then %t, expected the logs to go only with the object", first.KeepsLogs, last.KeepsLogs)
+	}
+}
