@@ -18,7 +18,8 @@ const (
 	dataPadding = 100
 	maxPadding  = 5_000
 	// minFinishMargin is the least time between the end of a first profile and the deadline.
-	minFinishMargin = 100
+	minFinishMargin      = 100
+	contendedStartMargin = 700
 	// RejectionMargin is the least time between the end of a deferral and the
 	// deadline. It exceeds two failovers, so a new leader still decides in time.
 	RejectionMargin = 3_000
@@ -84,7 +85,7 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
 	spec, end, padding := task.Spec, task.Spec.Deadline, getPaddingTime(task.Spec)
 	if task.StartedAt == 0 {
-		end -= p.margins.computeFinishMargin(task)
+		end -= p.computeStartMargin(task)
 	}
 	slack := max(0, end-now-remainingWork/spec.Power)
 	if ledger.IsStarted(task) {
@@ -96,6 +97,16 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: end,
 		MinRun: minRun, IsContinuous: spec.ForbidSuspension,
 	}
+}
+
+// computeStartMargin returns how long before the deadline the first profile of a task ends at the latest.
+// While others wait for the same load, it leaves the slack that a move away from a cut needs.
+func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
+	margin := p.margins.computeFinishMargin(task)
+	if p.isBacklogShort() {
+		return margin
+	}
+	return max(margin, min(contendedStartMargin, computeInitialSlack(task)/2))
 }
 
 // newContinuationDemand returns the demand of a started task on its own cell.

@@ -81,6 +81,8 @@ type cellEntry struct {
 	bookedMemory int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
+	// ordinal numbers the cells of a platform.
+	ordinal int
 	// nextFillAt is the earliest time at which waiters are next tried on the cell.
 	nextFillAt  int64
 	connectedAt int64
@@ -115,6 +117,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 		entry = &cellEntry{Cell: cell, name: cell.Name, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
 		f.cells.Put(cell.Name, entry)
 		f.all.members = append(f.all.members, entry)
+		entry.ordinal = len(entry.platform.members)
 		entry.platform.members = append(entry.platform.members, entry)
 	}
 	if record.Liveness != old.GetLiveness() {

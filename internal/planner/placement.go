@@ -16,6 +16,10 @@ const maxCriticalCellPercent = 55
 // maxBookedTasks on a cell end its future reservations, which leaves slots for tasks that start now.
 const maxBookedTasks = ledger.MaxTasksPerCell * 3 / 4
 
+// A search for a late window tries lateProbeCount cells. It skips every
+// second cell of a platform, so that those can still drain for a large task.
+const lateProbeCount = 16
+
 // placement is a profile that fits on a cell and finishes a task by its deadline.
 type placement struct {
 	cell    *ledger.Cell
@@ -65,6 +69,15 @@ func (s *search) run(preferredCells []string) {
 	if isUnconstrained {
 		fleet.burst = burst{cell: s.best, time: s.now}
 	}
+}
+
+// runFrom searches a few cells for a profile that begins at start or later, and reports whether one has it.
+func (s *search) runFrom(start int64) bool {
+	s.demand.Start = max(s.demand.Start, start)
+	s.planner.fleet.sampleRandomCells(s.now, s.task, lateProbeCount, func(cell *cellEntry) bool {
+		return cell.ordinal%2 == 0 && (s.probe(cell) || s.best != nil)
+	})
+	return s.best != nil
 }
 
 // probe tries the cell, and reports whether no other can be better.

@@ -107,7 +107,7 @@ func describeIndexes(p *Planner) string {
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)
-		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
 	}
 	for key, counts := range p.margins.burstSizes {
 		lines = append(lines, fmt.Sprint("burst ", key, *counts))

@@ -19,8 +19,8 @@ const (
 // batchDelayPercent of its duration is how much later than a standard task a batch task ranks.
 const batchDelayPercent = 10
 
-// startedRankLead is by how many milliseconds a started task, which has work to lose, ranks earlier than a pending one.
-const startedRankLead = 24 * 3_600_000
+// displacedRankLead is by how many milliseconds a task that has work or a promised window to lose ranks earlier than others.
+const displacedRankLead = 24 * 3_600_000
 
 // tier selects the queues that a waiter is in.
 type tier int8
@@ -70,11 +70,16 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 	return 2
 }
 
+func hasLostReservation(task *ledgerpb.Task) bool {
+	reason := task.Decision.Reason
+	return reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED || reason == umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED
+}
+
 // computeRank returns the task's key in the queues: least slack first, within its priority.
 func computeRank(task *ledgerpb.Task) int64 {
 	switch priority := task.Spec.Priority; {
-	case ledger.IsStarted(task):
-		return computeLatestStart(task) - startedRankLead
+	case ledger.IsStarted(task) || hasLostReservation(task):
+		return computeLatestStart(task) - displacedRankLead
 	case priority == umbrav1.Priority_PRIORITY_CRITICAL:
 		return task.SubmittedAt
 	case priority == umbrav1.Priority_PRIORITY_BATCH:

@@ -7,8 +7,9 @@ import (
 
 // A task that cannot start books a future reservation at once while the backlog
 // is short. In a long backlog that would let early requests with distant
-// deadlines take the near future from urgent ones. A task then stays on the
-// waitlist until its booking lead, a share of its duration, before its expiry.
+// deadlines take the near future from urgent ones. A task then books only
+// from its booking lead, a share of its duration, before its expiry: at its first
+// decision if that window is free, and otherwise when it has come.
 // A longer lead is a better claim. See journal/booking.md.
 const (
 	bookingLeadPercent = 20
@@ -49,8 +50,14 @@ func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (cause, bool) 
 	return p.checkQuota(task, owner)
 }
 
-func (p *Planner) isBacklogShort() bool {
-	return len(p.backlog.waiters) < max(minShortBacklog, len(p.fleet.all.members))
+func (p *Planner) getShortBacklog() int { return max(minShortBacklog, len(p.fleet.all.members)) }
+
+func (p *Planner) isBacklogShort() bool { return len(p.backlog.waiters) < p.getShortBacklog() }
+
+// mustYieldBooking reports whether a task beyond its tenant's share may only take load that is free now, because
+// many tasks within their shares wait. A large task books regardless, since it would never find free load.
+func (p *Planner) mustYieldBooking(task *ledgerpb.Task) bool {
+	return task.StartedAt == 0 && !p.fleet.isLarge(task.Spec) && p.fleet.all.queues.counts[tierWithinShare] >= 2*p.getShortBacklog()
 }
 
 // computeBookingTime returns when a task of the class rank books, in a long backlog.
@@ -65,7 +72,7 @@ func (p *Planner) computeBookingTime(task *ledgerpb.Task, rank class) int64 {
 	if rank < classStandard {
 		lead = lead * lowLeadPercent / 100
 	}
-	return computeExpiry(task) - lead - (p.margins.computeFinishMargin(task) - minFinishMargin)
+	return computeExpiry(task) - lead - (p.computeStartMargin(task) - minFinishMargin)
 }
 
 // reserveTask gives task, a new record that is pending and has no reservation,
@@ -86,9 +93,15 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 	isBacklogShort := p.isBacklogShort()
 	shouldWait := now < bookingTime && !hasPrecedence && (!isBacklogShort || rank < classStandard)
 	if shouldWait && !isBacklogShort {
+		if search.demand.LatestStart = latestStart; task.Decision == nil && rank != classOverShare && search.runFrom(bookingTime) {
+			return search.reserveBest()
+		}
 		estimate := search.describeOutlook()
 		estimate.start, estimate.end = bookingTime, bookingTime+computeRemainingWork(now, task)/task.Spec.Power
 		return estimate
+	}
+	if rank == classOverShare && p.mustYieldBooking(task) {
+		return search.describeOutlook()
 	}
 	search.demand.LatestStart = latestStart
 	if search.run(preferredCells); shouldWait {

@@ -53,22 +53,23 @@ type sampler struct {
 // task may use, until visit returns true. With isForNow, it stops early if
 // no cell has room at present.
 func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow bool, visit func(*cellEntry) bool) {
-	f.rankCells(now)
-	f.sampleCount++
-	var buffer [4]*pool
-	spec, pools := task.Spec, f.listPools(task.Spec, buffer[:0])
-	s := sampler{fleet: f, seed: int(hashID(task.Id + hashID(uint64(now))))}
-	count = max(2, count/max(1, len(pools)))
 	// The present load says little about a task that starts later.
-	lowestBucket, isForLater := 0, spec.EarliestStart > now+freeWindow
+	if task.Spec.EarliestStart > now+freeWindow {
+		f.sampleRandomCells(now, task, count, visit)
+		return
+	}
+	var buffer [4]*pool
+	s, spec, pools := f.newSampler(now, task), task.Spec, f.listPools(task.Spec, buffer[:0])
+	count = max(2, count/max(1, len(pools)))
+	lowestBucket := 0
 	if isForNow {
 		lowestBucket = getLoadBucket(getMinLoad(spec))
 	}
 	for index := range pools {
 		pool := pools[(s.seed+index)%len(pools)]
 		s.remaining = count
-		if !isForLater && (f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
-			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit)) {
+		if f.hasLargeTasks() && s.visitFullest(&pool.byFreeLoad, getLoadBucket(getLoad(spec)), count/2, visit) ||
+			s.visitEmptiest(&pool.byFreeLoad, lowestBucket, max(1, count/4), visit) {
 			return
 		}
 		if len(pool.members) <= count {
@@ -80,6 +81,24 @@ func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow 
 			return
 		}
 	}
+}
+
+// sampleRandomCells is sampleCells without regard to the load that is free now.
+func (f *fleet) sampleRandomCells(now int64, task *ledgerpb.Task, count int, visit func(*cellEntry) bool) {
+	var buffer [4]*pool
+	s, pools := f.newSampler(now, task), f.listPools(task.Spec, buffer[:0])
+	for index := range pools {
+		s.remaining = max(2, count/len(pools))
+		if s.visitSome(pools[(s.seed+index)%len(pools)].members, s.remaining, visit) {
+			return
+		}
+	}
+}
+
+func (f *fleet) newSampler(now int64, task *ledgerpb.Task) sampler {
+	f.rankCells(now)
+	f.sampleCount++
+	return sampler{fleet: f, seed: int(hashID(task.Id + hashID(uint64(now))))}
 }
 
 func getLoadBucket(load timeline.Load) int { return getBucket(min(load.Power, load.Heat)) }

@@ -15,12 +15,17 @@ import (
 // DefaultLiveTasks bounds the unfinished tasks of a tenant.
 const DefaultLiveTasks = 1_000_000
 
+// A task counts against the limit on live tasks once more for each specBytesPerTask of its spec, which bounds a tenant's memory.
+const specBytesPerTask = 1024
+
 // A tenant's share of the fleet's power is its weight over the weights of all
 // tenants with live tasks. Among thousands of tenants that would be less than
 // one job, so each unit of weight is worth at least a minimum share.
 const (
-	minSharePercent         = 25
+	minSharePercent         = 10
 	minCriticalSharePercent = 5
+	// A tenant loses started work to others only beyond a share with the minimum minDominantPercent.
+	minDominantPercent = 25
 	// maxCriticalPercent of the fleet's power can have the critical class, so a 35% cut spares it.
 	maxCriticalPercent = 60
 )
@@ -38,9 +43,11 @@ const (
 // tenant is the usage of a tenant with live tasks. Power is the requested
 // power of the tasks that hold a reservation, present or future.
 type tenant struct {
-	name                 string
-	weight               int64
-	liveTasks            int64
+	name      string
+	weight    int64
+	liveTasks int64
+	// specWeight is how many more tasks the large specs count as, one for each specBytesPerTask.
+	specWeight           int64
 	power, criticalPower int64
 	// startedPower leaves out the future reservations.
 	startedPower int64
@@ -78,6 +85,9 @@ func (p *Planner) getQuota(name string) quota {
 	}
 }
 
+// countQuotaTasks returns what counts against the tenant's limit on live tasks.
+func (t *tenant) countQuotaTasks() int64 { return t.liveTasks + t.specWeight }
+
 // getTenant returns the named tenant, which is not in the index if it has no live task.
 func (p *Planner) getTenant(name string) *tenant {
 	if owner := p.tenants.byName.Get(name); owner != nil {
@@ -92,6 +102,11 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 	if owner.liveTasks == 0 {
 		index.byName.Put(owner.name, owner)
 		index.totalWeight += owner.weight
+	}
+	if old == nil {
+		owner.specWeight += int64(task.Spec.SizeVT() / specBytesPerTask)
+	} else if task == nil {
+		owner.specWeight -= int64(old.Spec.SizeVT() / specBytesPerTask)
 	}
 	power, work := owner.power, owner.reservedWork
 	index.countTask(owner, old, -1)
@@ -171,13 +186,13 @@ func (p *Planner) computeShare(owner, applicant *tenant, minPercent int64) int64
 	return max(timeline.MulDiv(p.fleet.power, owner.weight, totalWeight), p.fleet.power/100*min(50, minPercent*owner.weight))
 }
 
-// isCrowdedOut reports whether owner holds less than its share while another tenant holds more.
+// isCrowdedOut reports whether owner holds less than its share while another tenant dominates the fleet.
 func (p *Planner) isCrowdedOut(owner *tenant) bool {
 	largest := p.tenants.largest
 	if largest == nil || largest == owner || largest.power == 0 {
 		return false
 	}
-	return largest.power > p.computeShare(largest, owner, minSharePercent) && owner.power < p.computeShare(owner, owner, minSharePercent)
+	return largest.power > p.computeShare(largest, owner, minDominantPercent) && owner.power < p.computeShare(owner, owner, minSharePercent)
 }
 
 // getOwnPower returns what the task contributes to its tenant's power.

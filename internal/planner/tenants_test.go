@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -96,4 +98,56 @@ func TestBackloggedTenantsSharePowerByWeight(t *testing.T) {
 	if percent := heavyPower * 100 / (40 * 4 * 1800); percent < 70 || percent > 80 {
 		t.Errorf("tenant with weight 3 of 4 had %d%% of the power, expected 70 to 80", percent)
 	}
+}
+
+func TestLargeSpecsCountAsSeveralLiveTasks(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.setQuota(&pb.Quota{Tenant: "default", LiveTasks: 10})
+	s.submit("a", 1, minute, hour, func(spec *pb.Spec) { spec.Labels = map[string]string{"key": strings.Repeat("x", 9*specBytesPerTask)} })
+
+	expectEqual(t, "refusal", s.tryCommand(newSubmitCommand("b", s.newSpec(1, minute, hour))).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
+	s.cancel("a")
+	s.submit("b", 1, minute, hour)
+}
+
+func TestTenantThatBooksTheFutureYieldsItToOthers(t *testing.T) {
+	s := newTestShard(t, 1, 4)
+	start := s.now + minute
+	s.submitMany("flood/", 200, 300, 10*minute, 2*hour, func(spec *pb.Spec) { spec.EarliestStart = start })
+	s.advance(30 * second)
+	s.submitMany("other/", 12, 300, 5*minute, 6*minute, withoutSuspension)
+
+	s.advance(2 * minute)
+	expectEqual(t, "power of the other tenant", s.sumPower("other/"), 2*1800)
+	expectEqual(t, "power of the tenant that booked first", s.sumPower("flood/"), 2*1800)
+}
+
+func TestSeveralFloodsLeaveSmallTenantsTheirPower(t *testing.T) {
+	for name, option := range map[string]specOption{"standard": func(*pb.Spec) {}, "critical": asCritical} {
+		t.Run(name, func(t *testing.T) {
+			const smallTenantCount = 36
+			s := newTestShard(t, 1, 4)
+			for flood := range 5 {
+				s.submitMany(fmt.Sprint("flood", flood, "/"), 200, 100, 10*second, 10*minute, option)
+			}
+			for tenant := range smallTenantCount {
+				s.submitMany(fmt.Sprint("small", tenant, "/"), 1, 100, 5*minute, hour, asBatch)
+			}
+			s.advance(minute)
+
+			expectEqual(t, "power of the small tenants", s.sumPower("small"), smallTenantCount*100)
+			expectEqual(t, "power of the floods", s.sumPower("flood"), 4*1800-smallTenantCount*100)
+		})
+	}
+}
+
+func TestBatchTaskFinishesUnderStandardOverload(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for index := range 120 {
+		s.submitMany(fmt.Sprint("tenant", index%40, "/", index, "-"), 3, 100, 10*second, minute)
+		if s.advance(second); index == 60 {
+			s.submit("batch", 100, 10*second, 55*second, asBatch)
+		}
+	}
+	s.expectStatus("batch", pb.Status_STATUS_SUCCEEDED)
 }
