@@ -21,7 +21,7 @@ type Replacement[R any] struct {
 type Change struct {
 	// Transaction is nil in the result of Revert.
 	Transaction *ledgerpb.Transaction
-	// Encoded is the encoding of Transaction, once Encode has run or the caller has set it.
+	// Encoded is the encoding of Transaction, from Encode or SetEncoding.
 	// The log, the store and the live tasks all copy from it.
 	Encoded []byte
 
@@ -33,7 +33,10 @@ type Change struct {
 	// Policy is zero unless the transaction has one.
 	Policy Replacement[ledgerpb.Policy]
 
-	// onlyTask is the storage of Tasks in the usual change, which saves an allocation.
+	// liveEncodings has an element for each of Tasks with a new record.
+	liveEncodings [][]byte
+	// onlyTask and onlyEncoding are the storage of Tasks and liveEncodings in the usual change.
+	onlyEncoding     [1][]byte
 	onlyTask         [1]Replacement[ledgerpb.Task]
 	previousSequence uint64
 	previousTime     int64

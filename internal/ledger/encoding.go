@@ -43,41 +43,54 @@ func (f *FieldScanner) ScanNext() []byte {
 // ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
 func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
 
-// Encode writes the transaction to buffer, whose length is its SizeVT, and sets Encoded.
+// Encode writes the transaction to buffer, whose length is its SizeVT, and calls SetEncoding.
 // It may run on any goroutine, while the state goes on changing.
 func (c *Change) Encode(buffer []byte) {
-	c.Encoded = buffer
-	if slices.ContainsFunc(c.Transaction.Tasks, hasUnorderedEntries) {
+	encodeTransaction(c.Transaction, buffer)
+	c.SetEncoding(buffer)
+}
+
+// SetEncoding records the encoding of the transaction, and copies that of each live task for Compact.
+func (c *Change) SetEncoding(encoded []byte) {
+	c.Encoded, c.liveEncodings = encoded, c.onlyEncoding[:0]
+	encodedTasks := c.ScanTasks()
+	for _, task := range c.Tasks {
+		if encodedTask := encodedTasks.ScanNext(); task.New != nil {
+			c.liveEncodings = append(c.liveEncodings, slices.Clone(encodedTask))
+		}
+	}
+}
+
+// Compact replaces the live tasks of change, which has its encoding, by their
+// encodings, unless a later change has replaced them.
+func (s *State) Compact(change *Change) {
+	encodings := change.liveEncodings
+	for _, task := range change.Tasks {
+		if task.New != nil {
+			s.tasks.compact(task.New, encodings[0])
+			encodings = encodings[1:]
+		}
+	}
+}
+
+func encodeTransaction(transaction *ledgerpb.Transaction, buffer []byte) {
+	if slices.ContainsFunc(transaction.Tasks, hasUnorderedEntries) {
 		// Only a string that is not UTF-8 fails, and the generated code accepts that.
-		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(c.Transaction); err == nil && len(encoded) == len(buffer) {
+		if encoded, err := (proto.MarshalOptions{Deterministic: true}).Marshal(transaction); err == nil && len(encoded) == len(buffer) {
 			copy(buffer, encoded)
 			return
 		}
 	}
-	if _, err := c.Transaction.MarshalToSizedBufferVT(buffer); err != nil {
+	if _, err := transaction.MarshalToSizedBufferVT(buffer); err != nil {
 		// The generated code has no check that could fail.
-		panic(fmt.Sprintf("encode transaction %d: %v", c.Transaction.Sequence, err))
-	}
-}
-
-// Compact replaces the live tasks of an encoded change by their encodings, unless a later change has replaced them.
-func (s *State) Compact(change *Change) {
-	if !slices.ContainsFunc(change.Tasks, func(task Replacement[ledgerpb.Task]) bool { return task.New != nil }) {
-		return
-	}
-	encodedTasks := change.ScanTasks()
-	for _, task := range change.Tasks {
-		if encoded := encodedTasks.ScanNext(); task.New != nil {
-			s.tasks.compact(task.New, encoded)
-		}
+		panic(fmt.Sprintf("encode transaction %d: %v", transaction.Sequence, err))
 	}
 }
 
 func encodeTask(task *ledgerpb.Task) []byte {
 	transaction := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}}
-	change := &Change{Transaction: transaction}
-	change.Encode(make([]byte, transaction.SizeVT()))
-	encodedTasks := change.ScanTasks()
+	encodedTasks := FieldScanner{make([]byte, transaction.SizeVT()), transactionTasksField}
+	encodeTransaction(transaction, encodedTasks.Data)
 	return encodedTasks.ScanNext()
 }
 

@@ -71,12 +71,12 @@ func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
 }
 
 // PrefetchCompaction loads what Compact reads for each of changes.
-func (s *State) PrefetchCompaction(changes []*Change) (sink prefetch.Sink) {
+func (s *State) PrefetchCompaction(changes []*Change) prefetch.Sink {
 	hashes := make([]uint64, 0, PrefetchCount)
 	for _, change := range changes {
 		if len(change.Tasks) > 0 && change.Tasks[0].New != nil {
-			hashes, sink = append(hashes, hashindex.HashNumber(change.Tasks[0].New.Id)), sink+prefetch.Slice(change.Encoded)
+			hashes = append(hashes, hashindex.HashNumber(change.Tasks[0].New.Id))
 		}
 	}
-	return sink + s.tasks.byID.Prefetch(hashes)
+	return s.tasks.byID.Prefetch(hashes)
 }

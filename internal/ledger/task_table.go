@@ -108,7 +108,7 @@ func (t *taskTable) put(task *ledgerpb.Task) {
 	t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
 }
 
-// compact stores a copy of encoded in place of task, if that is still what put stored.
+// compact stores encoded in place of task, if that is still what put stored.
 //
 // While the cache can hold every task it keeps task too, which spares a limit cut
 // from decoding them all. A table that outgrows the cache empties it once.
@@ -117,7 +117,7 @@ func (t *taskTable) compact(task *ledgerpb.Task, encoded []byte) {
 	if entry == nil || entry.decoded != task || entry.encoded != nil {
 		return
 	}
-	if entry.encoded = slices.Clone(encoded); t.byID.Count() <= maxDecodedTasks {
+	if entry.encoded = encoded; t.byID.Count() <= maxDecodedTasks {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
 		return

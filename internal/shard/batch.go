@@ -99,7 +99,7 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		if err != nil {
 			return nil, err
 		}
-		change.Encoded = encodedTransactions.ScanNext()
+		change.SetEncoding(encodedTransactions.ScanNext())
 		c.state.Compact(change)
 		c.planner.Observe(change)
 		c.finished.add(transaction)

@@ -11,19 +11,26 @@ import (
 
 // prefetchCommands loads what the next commands will read; see package prefetch.
 func (c *Core) prefetchCommands(chunk []queuedCommand) {
-	taskIDs := make([]uint64, 0, ledger.PrefetchCount)
+	instances := make([]*ledgerpb.Instance, 0, ledger.PrefetchCount)
 	submits := make([]*ledgerpb.SubmitCommand, 0, ledger.PrefetchCount)
+	for _, queued := range chunk {
+		c.prefetchSink += prefetch.Struct(queued.call.commands[queued.index].GetReport().GetExit())
+	}
 	for _, queued := range chunk {
 		switch kind := queued.call.commands[queued.index].Kind.(type) {
 		case *ledgerpb.Command_Submit:
 			submits = append(submits, kind.Submit)
 		case *ledgerpb.Command_Report:
 			if exit := kind.Report.GetExit(); exit != nil {
-				taskIDs = append(taskIDs, exit.Instance.GetTaskId())
+				instances = append(instances, exit.Instance)
 			} else if checkpoint := kind.Report.GetCheckpoint(); checkpoint != nil {
-				taskIDs = append(taskIDs, checkpoint.Instance.GetTaskId())
+				instances = append(instances, checkpoint.Instance)
 			}
 		}
+	}
+	taskIDs := make([]uint64, 0, ledger.PrefetchCount)
+	for _, instance := range instances {
+		taskIDs = append(taskIDs, instance.GetTaskId())
 	}
 	for _, submit := range submits {
 		c.prefetchSink += prefetch.Struct(submit.Spec) + prefetch.String(submit.RequestId)

@@ -135,7 +135,7 @@ func (q *commandQueue) pop() queuedCommand {
 		q.rotation.push(queue)
 	} else {
 		delete(q.byTenant, queue.tenant)
-		if cap(queue.commands.items) <= maxReusedCapacity {
+		if queue.tenant == "" || cap(queue.commands.items) <= maxReusedCapacity {
 			q.unused = append(q.unused, queue)
 		}
 	}
@@ -166,7 +166,10 @@ func (f *fifo[T]) push(item T) {
 func (f *fifo[T]) pop() T {
 	item := f.items[f.head]
 	clear(f.items[f.head : f.head+1])
-	f.head++
+	if f.head++; f.head == len(f.items) {
+		// The start of the array is the most likely to be in the cache.
+		f.items, f.head = f.items[:0], 0
+	}
 	return item
 }
 
