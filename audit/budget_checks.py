@@ -176,7 +176,7 @@ def check_limit_cuts(history: History) -> Violations:
 
 
 def check_quotas(history: History) -> Violations:
-    """The tasks of a tenant that hold a reservation, also for a move, fit its quota of running power, over all shards."""
+    """A tenant's tasks that hold a reservation, also for a move, fit its running power over all shards."""
     commits = sorted(history.commits[0], key=lambda commit: parse_time(commit["time"]))
     tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
     for tenant in CAPPED_TENANTS:
