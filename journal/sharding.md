@@ -33,13 +33,27 @@ The runs of seeds 11 and 12 failed the check `P2/reserved_over_limit` by a few w
 checker's: it dated a transaction at the start of its millisecond, before the rise in the limit that caused
 it. Seed 13 ran after that fix, without a violation.
 
-## Homes do not move
+## Moving a home
 
-An added shard could take over slots of the hash, and so relieve the first shard of its one commit for
-each request. But the old home holds 30 days of request IDs for those slots. Moving a slot needs a fence
-in the old home's log against servers with a stale table, and either a copy of its IDs or a lookup there
-for every request until they expire. We left that out. A cluster that grows from one shard gains cells and
-planning capacity, and its request rate stays bounded by the shards that it started with.
+Homes were at first fixed, so a cluster that grew from one shard still committed a record for every request on
+that shard. The obstacle is that the old home holds 30 days of request IDs for each slot.
+
+| Option | Verdict |
+| --- | --- |
+| Ask the old home about every request until its IDs expire | For a month, each request needs two shards and one more round trip. Not built. |
+| A Bloom filter of the old home's IDs on every server | A new format to build, ship and version, and the old home still answers each hit. Not built. |
+| Give the new home a pointer for each ID | Kept. It costs one small commit an ID, once, and ends in the state that pinned tasks already produce. |
+
+No task moves. A server with a stale table is stopped by a fence in the old home's log, which is one number: the
+oldest version of the table that may create a record there. A fence for each slot would have needed the hash inside
+the shard. The first server that reads the old home for the move commits the fence, so no coordinator orders the steps,
+and the bulk copy is the same import that a request does for itself. Reads return the fence, so that a stale
+server does not answer `not_found` for a task that the new home has acknowledged.
+
+The first version skipped a pointer whose owner was the new home, as useless. An audit showed the result for a pointer
+whose task had never been decided: the new home was free to forward the retry back to the old one, and 32 of 100
+such IDs then failed for good. Now the owner of an ID never changes. The new home gets a pointer to itself, and a
+submission that has followed a pointer passes over any pointer at the owner.
 
 ## Quotas
 
@@ -51,6 +65,10 @@ steps, and applies each step to a random subset of shards.
 
 The first rebalancer summed a tenant's live tasks from a listing, which scans the tenant's whole history
 of request IDs. It now reads the planner's totals.
+
+The default quota at first applied on each shard by itself, because a record on every shard for each of 300,000
+tenants was out of the question, as was visiting them all. Now an even share of the default needs no record. A shard
+lists the tenants that this share has held back, only those enter the rotation, and they leave it when idle.
 
 ## Listings
 
