@@ -154,6 +154,9 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (cause, bool) {
 	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
 		return cause{umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork}, true
 	}
+	if p.state.Quota(task.Tenant) == nil && p.state.Policy().DefaultQuota == nil {
+		return cause{}, false
+	}
 	total := p.getTotalQuota(task.Tenant)
 	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.check(task, &tenant{})
 }
