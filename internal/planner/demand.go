@@ -81,20 +81,21 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 }
 
 // newDemand returns the demand of remainingWork of the task, for a new instance.
-// A task with work to lose may use its finish margin, and a moving one part of its padding.
+// The margins of a task with work to lose take at most half of its slack.
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
-	spec, end, padding := task.Spec, task.Spec.Deadline, getPaddingTime(task.Spec)
-	if task.StartedAt == 0 {
-		end -= p.computeStartMargin(task)
-	}
-	slack := max(0, end-now-remainingWork/spec.Power)
+	spec, padding := task.Spec, getPaddingTime(task.Spec)
+	slack := max(0, spec.Deadline-now-remainingWork/spec.Power)
 	if ledger.IsStarted(task) {
 		padding -= max(0, profilePadding-slack/2)
 	}
-	padding += min(p.margins.getExtraPadding(spec), max(0, slack-padding)/2)
+	margin := p.computeStartMargin(task)
+	if task.StartedAt != 0 {
+		margin = min(p.margins.computeFinishMargin(task), max(0, slack-padding)/2)
+	}
+	padding += min(p.margins.getExtraPadding(spec), max(0, slack-margin-padding)/2)
 	return timeline.Demand{
 		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*padding,
-		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: end,
+		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: spec.Deadline - margin,
 		MinRun: minRun, IsContinuous: spec.ForbidSuspension,
 	}
 }

@@ -141,10 +141,13 @@ func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, de
 }
 
 // findPlacement returns a placement for remainingWork of task that starts at or
-// after earliestStart, trying preferredCells first. isExcluded may be nil.
+// after earliestStart, within its tenant's quota, trying preferredCells first. isExcluded may be nil.
 func (p *Planner) findPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64,
 	preferredCells []string, isExcluded func(*ledger.Cell) bool,
 ) (placement, bool) {
+	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
+		return placement{}, false
+	}
 	search := p.newSearch(now, task)
 	search.demand, search.isExcluded = p.newDemand(max(now, earliestStart), task, remainingWork), isExcluded
 	if search.run(preferredCells); search.best == nil {

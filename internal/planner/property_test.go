@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ func runRandomCommands(t *testing.T, seed uint64) *testShard {
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := newTestShard(t, 2, 2)
 	s.setPolicy(&pb.Policy{ApprovalThreshold: 1500 * watt})
+	heldPowers := map[string]int64{}
 	for step := range 400 {
 		s.changes = nil
 		s.tryCommand(s.drawCommand(random, step))
@@ -31,6 +33,7 @@ func runRandomCommands(t *testing.T, seed uint64) *testShard {
 		}
 		s.settle()
 		s.checkDeferrals()
+		s.checkPowerQuotas(heldPowers)
 		if actual, expected := describeIndexes(s.planner), describeIndexes(New(s.state)); actual != expected {
 			t.Fatalf("step %d: incremental indexes:\n%s\nexpected those built from the records:\n%s", step, actual, expected)
 		}
@@ -79,6 +82,23 @@ func (s *testShard) drawCommand(random *rand.Rand, step int) *pb.Command {
 		spec.EarliestStart = s.now + random.Int64N(10*second)
 	}
 	return newSubmitCommand(fmt.Sprint(tenant, "/", step), spec)
+}
+
+// checkPowerQuotas fails if a tenant's power has grown since heldPowers, which it updates, and is above its quota.
+func (s *testShard) checkPowerQuotas(heldPowers map[string]int64) {
+	powers := map[string]int64{}
+	for _, task := range s.state.Tasks() {
+		if len(task.Reservation)+len(task.Move.GetReservation()) > 0 {
+			powers[task.Tenant] += task.Spec.Power
+		}
+	}
+	for name, power := range powers {
+		if limit := s.state.Quota(name).GetRunningPower(); limit > 0 && power > max(limit, heldPowers[name]) {
+			s.Fatalf("power of %s grew from %d to %d, expected at most its quota of %d", name, heldPowers[name], power, limit)
+		}
+	}
+	clear(heldPowers)
+	maps.Copy(heldPowers, powers)
 }
 
 // checkDeferrals fails if a task waits within the rejection margin of its deadline, or a profile breaks its spec.

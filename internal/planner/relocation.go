@@ -59,6 +59,6 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	spec := task.Spec
 	return spec.Power*minRelocationRatio <= incoming.Spec.Power && len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil &&
-		now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power) &&
+		now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task)) &&
 		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
 }

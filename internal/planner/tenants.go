@@ -128,7 +128,7 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		return
 	}
 	owner.liveTasks += sign
-	if len(task.Reservation) == 0 {
+	if !holdsReservation(task) {
 		return
 	}
 	owner.power += sign * task.Spec.Power
@@ -140,6 +140,11 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		owner.criticalPower += sign * task.Spec.Power
 		t.criticalPower += sign * task.Spec.Power
 	}
+}
+
+// holdsReservation reports whether the task has a reservation on its cell or on the target of its move.
+func holdsReservation(task *ledgerpb.Task) bool {
+	return len(task.Reservation) > 0 || len(task.Move.GetReservation()) > 0
 }
 
 // computeQuotaWork returns what the task adds to tenant.reservedWork while it holds a reservation.
@@ -197,7 +202,7 @@ func (p *Planner) isCrowdedOut(owner *tenant) bool {
 
 // getOwnPower returns what the task contributes to its tenant's power.
 func getOwnPower(task *ledgerpb.Task) int64 {
-	if len(task.Reservation) == 0 {
+	if !holdsReservation(task) {
 		return 0
 	}
 	return task.Spec.Power
@@ -234,7 +239,7 @@ func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant)
 
 // checkQuota returns the quota that a first reservation for the task would exceed, if any.
 func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
-	if len(task.Reservation) > 0 {
+	if holdsReservation(task) {
 		return cause{}, false
 	}
 	why, isExceeded := p.getQuota(owner.name).check(task, owner)

@@ -151,3 +151,14 @@ func TestBatchTaskFinishesUnderStandardOverload(t *testing.T) {
 	}
 	s.expectStatus("batch", pb.Status_STATUS_SUCCEEDED)
 }
+
+func TestMovingTaskWithoutSourceReservationCountsAgainstQuota(t *testing.T) {
+	s := newTestShard(t, 1, 2)
+	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1600 * watt})
+	s.submit("moving", 1500, minute, minute+10*second, onCell("p0-c0"))
+	s.publish("p0-c0", 1300)
+	expectEqual(t, "target of the move", s.tasks["moving"].Move.GetTarget(), "p0-c1")
+
+	s.submit("next", 500, minute, hour)
+	s.expectDecision("next", deferred, "QUOTA_EXCEEDED")
+}
