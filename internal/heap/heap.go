@@ -96,7 +96,7 @@ func reserveHugePages() {
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
-	byteCount := int(min(uint64(system.Totalram)*uint64(system.Unit)/4, maxReservedBytes))
+	byteCount := int(min(system.Totalram*uint64(system.Unit)/4, maxReservedBytes))
 	// The runtime would crash where a limit on the address space or on overcommit refuses the mapping.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {
