@@ -64,6 +64,7 @@ Each was a fault of the simulation, and was fixed there without weakening a prom
 - A connection could stay silent in one direction for good while the other kept delivering keepalives, so an agent
   never reconnected. TCP cannot do that; both directions now break together.
 - Deleting the last copy of a version was flagged even when that copy was corrupt.
+- A checkpoint lists only its last 64 new outputs, and a job whose captures kept failing staged 78. The checker now follows the chain through the unlisted ones, and also checks the count.
 - Convergence required that no call be open, but telemetry never stops.
 
 ## Mutations

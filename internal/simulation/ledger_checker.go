@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -29,6 +30,8 @@ type ledgerChecker struct {
 	// lastDigests holds each task's last committed output.
 	lastDigests      map[uint64]string
 	committedDigests map[string]bool
+	// stagedOutputs holds every output of any instance, by its digest.
+	stagedOutputs map[string]*umbrav1.Output
 	// holders lists the cells that have stored a version and have not deleted it. A
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
@@ -44,7 +47,7 @@ func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
-		committedDigests: map[string]bool{},
+		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{},
 	}
 }
 
@@ -190,17 +193,29 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 	if !wasStarted || content.GetEpoch() != old.Epoch {
 		c.Failf("P3: task %d committed a checkpoint of epoch %d in epoch %d", task.Id, content.GetEpoch(), old.GetEpoch())
 	}
-	for _, output := range task.Checkpoint.GetNewOutputs() {
-		if output.Name != l.lastDigests[task.Id] {
-			c.Failf("P3: task %d committed an output that follows %q after output %q", task.Id, output.Name, l.lastDigests[task.Id])
-		}
-		l.lastDigests[task.Id], l.committedDigests[output.Digest] = output.Digest, true
-	}
+	l.checkOutputs(task.Id, task.Checkpoint.GetNewOutputs(), task.Checkpoint.GetOutputCount()-old.GetCheckpoint().GetOutputCount())
 	if tree := content.GetResultTree(); len(tree) > 0 {
 		if string(tree) != "tree:"+l.lastDigests[task.Id] {
 			c.Failf("P3: task %d acknowledged %s, but its last committed output is %q", task.Id, tree, l.lastDigests[task.Id])
 		}
 		l.checkCopies(task.Id, content)
+	}
+}
+
+// checkOutputs checks that addedCount outputs, of which a checkpoint lists only the last ones, continue the committed chain.
+func (l *ledgerChecker) checkOutputs(id uint64, listed []*umbrav1.Output, addedCount uint64) {
+	outputs := listed
+	for len(outputs) > 0 && uint64(len(outputs)) < addedCount && l.stagedOutputs[outputs[0].Name] != nil {
+		outputs = append([]*umbrav1.Output{l.stagedOutputs[outputs[0].Name]}, outputs...)
+	}
+	if uint64(len(outputs)) != addedCount {
+		l.cluster.Failf("P3: task %d added %d outputs to its count, but has staged %d", id, addedCount, len(outputs))
+	}
+	for _, output := range outputs {
+		if output.Name != l.lastDigests[id] {
+			l.cluster.Failf("P3: task %d committed an output that follows %q after output %q", id, output.Name, l.lastDigests[id])
+		}
+		l.lastDigests[id], l.committedDigests[output.Digest] = output.Digest, true
 	}
 }
 
