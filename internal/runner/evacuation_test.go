@@ -24,11 +24,11 @@ const (
 // checkpointRun is a scenario on 3 platforms of 2 cells, whose backplanes carry
 // 5 MB/s. It passes without a finding, and with every task succeeded.
 type checkpointRun struct {
-	name   string
+	name string
 	// endSeconds is by when a host that is not starved has finished every task. Only -faults.long requires that.
 	endSeconds float64
-	events []scenario.Event
-	check  func(t *testing.T, result *report.Report, tasks []report.TaskLine)
+	events     []scenario.Event
+	check      func(t *testing.T, result *report.Report, tasks []report.TaskLine)
 }
 
 func (r checkpointRun) execute(t *testing.T) {
@@ -154,7 +154,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name:   "disk_stays_full", endSeconds: 18,
+		name: "disk_stays_full", endSeconds: 18,
 		events: append(newSourceJobs(4), &scenario.Fault{Header: atSecond(0), Action: fullDisk, Target: sourceCell}),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			if !slices.ContainsFunc(tasks, func(task report.TaskLine) bool { return task.DecisionCount > 1 }) {
@@ -162,7 +162,7 @@ func TestCheckpointPlane(t *testing.T) {
 			}
 		},
 	}, {
-		name:   "exits_survive_outage_and_restart", endSeconds: 24,
+		name: "exits_survive_outage_and_restart", endSeconds: 24,
 		events: append(newSourceJobs(3), newFault(2, isolate, "p0", 14), newFault(12, kill, sourceCell, 5)),
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			for _, task := range tasks {
