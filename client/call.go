@@ -41,6 +41,8 @@ const (
 type unaryCall struct {
 	client *Client
 	pool   *endpointPool
+	// shard is the request's home, or noShard.
+	shard uint32
 	// route, if not nil, takes the first attempt.
 	route    *route
 	method   string
@@ -73,8 +75,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	ctx, cancelTimeout := c.applyRetryTimeout(ctx)
 	defer cancelTimeout()
 	ctx, cancelAttempts := context.WithCancel(ctx)
+	shard := c.findRequestShard(request)
 	call := &unaryCall{
-		client: c, pool: c.pool, route: c.findRequestRoute(request), method: method, request: request, response: response.(proto.Message),
+		client: c, pool: c.pool, shard: shard, route: c.pool.findRoute(shard), method: method, request: request, response: response.(proto.Message),
 		options:        append([]grpc.CallOption{c.token}, options...),
 		finished:       make(chan *attempt),
 		silenceTimeout: selectSilenceTimeout(method, request),
@@ -111,7 +114,10 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 			}
 			u.scheduleRetry(ended)
 		case <-u.timer.C:
-			if u.awaited == nil || u.checkSilence() {
+			// A first failure may be only that of the old leader.
+			if u.awaited == nil && u.failureCount > 1 && u.pool.isLeaderless(u.shard) && !u.client.admitTrial() {
+				u.timer.Reset(u.delays.drawDelay())
+			} else if u.awaited == nil || u.checkSilence() {
 				u.startAttempt(ctx)
 			}
 		case <-ctx.Done():
@@ -166,6 +172,9 @@ func (u *unaryCall) checkSilence() bool {
 
 func (u *unaryCall) scheduleRetry(failed *attempt) {
 	u.lastErr, u.awaited = failed.err, nil
+	if u.shard != noShard {
+		u.client.refreshRoutes()
+	}
 	u.failureCount++
 	if status.Code(failed.err) != codes.Unavailable {
 		u.pool.recordAnswer(failed.server, nil)

@@ -42,7 +42,8 @@ type endpointPool struct {
 	endpoints []*endpoint
 	preferred atomic.Pointer[endpoint]
 	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
-	routes atomic.Pointer[routeTable]
+	routes      atomic.Pointer[routeTable]
+	lastTrialAt atomic.Int64
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 }

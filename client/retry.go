@@ -15,6 +15,8 @@ import (
 const (
 	initialBackoff = 10 * time.Millisecond
 	maxBackoff     = time.Second
+	// maxBackoffSteps is the retry from which the bound is maxBackoff.
+	maxBackoffSteps = 8
 )
 
 var errSilent = errors.New("server is silent")
@@ -74,7 +76,7 @@ func (c *Client) applyRetryTimeout(ctx context.Context) (context.Context, contex
 
 // drawBackoff returns the delay before a retry, counted from 1: full jitter under a doubling bound.
 func drawBackoff(retryNumber int) time.Duration {
-	return rand.N(min(initialBackoff<<min(retryNumber-1, 16), maxBackoff))
+	return rand.N(min(initialBackoff<<(min(retryNumber, maxBackoffSteps)-1), maxBackoff))
 }
 
 // backoffSequence yields the delays of one call's retries. The zero value is valid.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,10 @@ const (
 	routeRefreshInterval = 250 * time.Millisecond
 	// routeQuarantinePeriod is the time for which a shard's requests avoid a leader that failed one. It covers an election.
 	routeQuarantinePeriod = time.Second
+	// trialInterval spaces the retries that are sent for a shard that is down.
+	trialInterval = 50 * time.Millisecond
+	// noShard is beyond every table.
+	noShard = math.MaxInt32
 )
 
 // routeTable says which server decides a request without forwarding it. It only
@@ -59,17 +64,17 @@ func (c *Client) findShard(request keyedRequest) uint32 {
 	return table.slots[slot.Compute(tenant, request.GetRequestId())]
 }
 
-// findRequestRoute returns the route of a request that names a task, or of the
-// first of a batch. One shard needs no route, because the preferred server follows its leader.
-func (c *Client) findRequestRoute(request any) *route {
+// findRequestShard returns the home shard of a request that names a task, or of the first
+// of a batch. One shard needs no routes, because the preferred server follows its leader.
+func (c *Client) findRequestShard(request any) uint32 {
 	if batch, isBatch := request.(*umbrav1.SubmitTasksRequest); isBatch && len(batch.GetRequests()) > 0 {
 		request = batch.Requests[0]
 	}
 	keyed, isKeyed := request.(keyedRequest)
 	if table := c.pool.routes.Load(); !isKeyed || table == nil || len(table.leaders) == 1 {
-		return nil
+		return noShard
 	}
-	return c.pool.findRoute(c.findShard(keyed))
+	return c.findShard(keyed)
 }
 
 // findRoute returns nil unless the shard has a known leader that has not just failed.
@@ -89,12 +94,19 @@ func (p *endpointPool) isLeaderless(shard uint32) bool {
 	return table != nil && int(shard) < len(table.addresses) && table.addresses[shard] == ""
 }
 
+// admitTrial reports whether a request may be sent for a shard that has no leader. The others
+// wait in the client, so that their retries load neither it nor the servers of other shards.
+func (c *Client) admitTrial() bool {
+	c.refreshRoutes()
+	now, last := c.pool.readClock(), c.pool.lastTrialAt.Load()
+	return now-last >= int64(trialInterval) && c.pool.lastTrialAt.CompareAndSwap(last, now)
+}
+
 // recordRouteFailure steers requests away from server, and from leader, which may be nil, if that led to it.
 func (c *Client) recordRouteFailure(leader *route, server *endpoint) {
 	c.pool.recordFailure(server)
 	if leader != nil && leader.server == server {
 		leader.failedAt.Store(c.pool.readClock())
-		c.refreshRoutes()
 	}
 }
 

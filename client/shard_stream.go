@@ -18,8 +18,6 @@ import (
 
 const (
 	maxStreamBatchRequests = 1024
-	// trialInterval spaces the requests that are sent for a shard that is down.
-	trialInterval = 50 * time.Millisecond
 	// probeDelay is the silence after which a stream asks whether its server still leads the shard.
 	probeDelay = 200 * time.Millisecond
 	// maxSilenceDoublings bounds the timeout of that probe at about 13 s.
@@ -37,8 +35,6 @@ type shardQueue struct {
 	silenceCount atomic.Int32
 	// outage is the error of the last response, if that had nothing but codes.Unavailable.
 	outage atomic.Pointer[error]
-	// lastTrialTime belongs to the sender.
-	lastTrialTime time.Time
 }
 
 func (q *shardQueue) wake() {
@@ -56,16 +52,15 @@ func (q *shardQueue) takeUnsent() []*Submission {
 	return unsent
 }
 
-// shedDuringOutage returns the submissions to send. While the shard is down, all but an
-// occasional one fail in the client, so that their retries load no server of another shard.
+// shedDuringOutage returns the submissions to send. While the shard is down, all but an occasional one fail in the client.
 func (q *shardQueue) shedDuringOutage(submissions []*Submission) []*Submission {
 	outage := q.outage.Load()
 	if outage == nil || len(submissions) == 0 || !q.client.pool.isLeaderless(q.shard) {
 		return submissions
 	}
 	sentCount := 0
-	if time.Since(q.lastTrialTime) >= trialInterval {
-		sentCount, q.lastTrialTime = 1, time.Now()
+	if q.client.admitTrial() {
+		sentCount = 1
 	}
 	q.retrySubmissions(submissions[sentCount:], *outage)
 	return submissions[:sentCount]

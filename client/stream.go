@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -99,7 +100,8 @@ func (s *SubmitStream) retrySubmissions(submissions []*Submission, err error) {
 
 // settleSubmissions delivers the results that are final, and sends the other requests again.
 func (s *SubmitStream) settleSubmissions(submissions []*Submission) {
-	var retries []*Submission
+	// retries is indexed by the step of the backoff.
+	var retries [maxBackoffSteps + 1][]*Submission
 	now := s.client.pool.readClock()
 	final := slices.DeleteFunc(submissions, func(submission *Submission) bool {
 		if submission.Err == nil || !IsRetryable(submission.Err) {
@@ -111,22 +113,16 @@ func (s *SubmitStream) settleSubmissions(submissions []*Submission) {
 			return false
 		}
 		submission.RetryCount++
-		retries = append(retries, submission)
+		step := min(submission.RetryCount, maxBackoffSteps)
+		retries[step] = append(retries[step], submission)
 		return true
 	})
 	if len(final) > 0 {
 		s.options.OnResults(final)
 	}
-	if len(retries) > 0 {
-		time.AfterFunc(s.drawRetryDelay(retries), func() { s.Submit(retries...) })
+	for step, group := range retries {
+		if len(group) > 0 {
+			time.AfterFunc(cmp.Or(s.options.RetryDelay, drawBackoff(step)), func() { s.Submit(group...) })
+		}
 	}
-}
-
-// drawRetryDelay backs off as far as the submission with the fewest retries.
-func (s *SubmitStream) drawRetryDelay(submissions []*Submission) time.Duration {
-	if s.options.RetryDelay > 0 {
-		return s.options.RetryDelay
-	}
-	youngest := slices.MinFunc(submissions, func(a, b *Submission) int { return a.RetryCount - b.RetryCount })
-	return drawBackoff(youngest.RetryCount)
 }

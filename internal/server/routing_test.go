@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -42,16 +44,7 @@ func TestClientLearnsToCallEachHomesLeader(t *testing.T) {
 	t.Parallel()
 	c := startTwoShards(t)
 	var lastTarget atomic.Value
-	recordTarget := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if method == umbrav1.TaskService_SubmitTask_FullMethodName {
-			lastTarget.Store(connection.Target())
-		}
-		return invoke(ctx, method, request, response, connection, options...)
-	}
-	tenant := requireValue(client.New(c.config, client.Options{
-		Token: requireValue(c.secrets.IssueToken(auth.RoleTenant, testTenant)), DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(recordTarget)},
-	}))
-	defer tenant.Close()
+	tenant := c.newObservedTenant(func(target string) { lastTarget.Store(target) })
 	clustertest.WaitUntil(t, "every submission goes to its home's leader", func() bool {
 		isDirect := true
 		for shard, name := range []string{"s0", "s1"} {
@@ -181,4 +174,41 @@ func TestSubmitStreamLeavesAnIsolatedLeader(t *testing.T) {
 			c.nodes[c.waitForLeader(0)].config.Injector.SetState(fault.State{BlockInbound: true, BlockOutbound: true})
 		}
 	}
+}
+
+func TestRetriesForAMissingShardWaitInTheClient(t *testing.T) {
+	t.Parallel()
+	c := startTwoShards(t)
+	var attemptCount atomic.Int64
+	tenant := c.newObservedTenant(func(string) { attemptCount.Add(1) })
+	// A stream fetches the routes at once.
+	tenant.OpenSubmitStream(t.Context(), client.StreamOptions{})
+	c.killServer("s1")
+	const callCount, duration = 200, 5 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), duration)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, requestID := range c.listRequestIDs(1, callCount) {
+		calls.Go(func() { _, _ = tenant.Submit(ctx, requestID, newTestSpec(10)) })
+	}
+	calls.Wait()
+	// Backoff alone would allow each call more than 20 attempts.
+	if limit := int64(8 * callCount); attemptCount.Load() > limit {
+		t.Errorf("%d calls made %d attempts, expected at most %d", callCount, attemptCount.Load(), limit)
+	}
+}
+
+// newObservedTenant returns a client that passes the server of each attempt of SubmitTask to observe.
+func (c *testCluster) newObservedTenant(observe func(target string)) *client.Client {
+	intercept := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == umbrav1.TaskService_SubmitTask_FullMethodName {
+			observe(connection.Target())
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	tenant := requireValue(client.New(c.config, client.Options{
+		Token: requireValue(c.secrets.IssueToken(auth.RoleTenant, testTenant)), DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(intercept)},
+	}))
+	c.t.Cleanup(func() { tenant.Close() })
+	return tenant
 }
