@@ -120,7 +120,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) {
 	}
 	for _, old := range slowed {
 		isCovered := computeUncoveredWork(old) == 0
-		demand := p.newCellDemand(now, old, cell)
+		end := int64(Never)
 		if isCovered {
 			var power int64
 			if segment := ledger.FindSegment(old.Reservation, now); segment != nil {
@@ -129,10 +129,12 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) {
 			if power == old.Spec.Power || power+cell.Timeline.At(now).Free().Power < max(old.Spec.MinPower, power+old.Spec.Power/8) {
 				continue
 			}
-			demand.End = getReservationEnd(old) - minSpeedup
+			end = getReservationEnd(old) - minSpeedup
 		} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
 			continue
 		}
+		demand := p.newCellDemand(now, old, cell)
+		demand.End = min(demand.End, end)
 		profile, found := p.fitProfile(now, old, cell, &demand)
 		if !found {
 			continue

@@ -27,7 +27,7 @@ const (
 	roomProbeCount = 8
 	// An urgent task may postpone others if it is at most displacingSizeClasses
 	// below a large one. A smaller one is not worth the new decisions.
-	displacingSizeClasses = 3
+	displacingSizeClasses = 2
 	// A task displaces others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
 )
