@@ -10,12 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// maxRoomRounds bounds how often makeRoom fits a task again around the holders that could not yield.
-const maxRoomRounds = 3
-
-// maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
-const maxPostponedVersion = 16
-
 // cutPadding lengthens the profiles that a cut changes, in milliseconds, for the time that the cell has enforced it by itself.
 const cutPadding = 300
 
@@ -95,107 +89,6 @@ func (c *cellPlan) shedTo(limits []timeline.Limit) {
 		holder.canYield, holder.canLose = true, true
 	}
 	c.resolveOvercommit()
-}
-
-// force is how far a draft may go to make room for a task.
-type force int
-
-const (
-	// forcePostpone only changes the profiles of started tasks that still finish in time.
-	forcePostpone force = iota
-	// forceRelocate also takes the profile from small tasks that can continue on another cell.
-	forceRelocate
-	// forceEvict also revokes reservations and takes profiles.
-	forceEvict
-)
-
-// makeRoom adds the task, which has the class rank, to the draft from earliestStart on, if others can yield to it.
-func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class, limit force) bool {
-	fixed := &c.planner.scratch.budget
-	demand := c.planner.newCellDemand(c.now, task, c.cell)
-	demand.Start = max(demand.Start, earliestStart)
-	c.holders = slices.DeleteFunc(c.holders, func(holder holder) bool {
-		if holder.task.Id == task.Id {
-			c.budget.RemoveProfile(holder.profile)
-		}
-		return holder.task.Id == task.Id
-	})
-	if isRecentlyPreempted(c.now, task) {
-		limit = forcePostpone
-	}
-	c.rank = rank
-	applicant := c.planner.getTenant(task.Tenant)
-	canRelocate := limit >= forceRelocate && task.Spec.Power-c.budget.At(demand.Start).Free().Power <= c.planner.computeRelocatablePower(c.now, task)
-	fixed.CopyFrom(&c.budget, c.now)
-	for index := range c.holders {
-		holder := &c.holders[index]
-		holder.rank = c.planner.classifyAgainst(holder.task, c.planner.getTenant(holder.task.Tenant), applicant)
-		holder.setPermissions(c.now, task, rank, limit)
-		if canRelocate && holder.isRunning && holder.rank != classCritical && (rank != classOverShare || holder.rank == rank) && c.planner.isRelocatable(c.now, holder.task, task) {
-			holder.isRelocatable, holder.canLose, holder.canYield = true, true, true
-		}
-		if holder.canYield {
-			fixed.RemoveProfile(holder.profile)
-		}
-	}
-	for range maxRoomRounds {
-		var found bool
-		if c.incoming, found = fixed.Fit(&demand, c.incoming); !found {
-			return false
-		}
-		c.budget.AddProfile(c.incoming)
-		if c.resolveOvercommit() {
-			return c.droppedPeerWork <= ledger.EstimateWorkDone(task, c.now)
-		}
-		// The holders that could not yield stay as they are in the next round.
-		for index := range c.holders {
-			if holder := &c.holders[index]; holder.canYield && c.isInOvercommit(holder) {
-				holder.canYield = false
-				fixed.AddProfile(holder.original)
-			}
-		}
-		for index := range c.holders {
-			if holder := &c.holders[index]; holder.isChanged {
-				c.setProfile(holder, holder.original)
-				holder.isChanged = false
-			}
-		}
-		c.budget.RemoveProfile(c.incoming)
-	}
-	return false
-}
-
-// isRecentlyPreempted reports whether the task has just lost its reservation to
-// another. It may not evict in turn, so evictions cannot form a cycle.
-func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
-	return task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && now < task.Decision.DecidedAt+minRetryDelay
-}
-
-// setPermissions decides what the holder gives up for a task of the class rank.
-// A started holder loses its profile only to a critical task, to a tenant within
-// its share if its own is beyond, or to a task that has run for longer. A reserved
-// window also yields to an interrupted task of at least its power.
-func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limit force) {
-	canEvict, isPeerOrLower := limit == forceEvict, h.rank <= rank || h.rank == classStandard && rank == classBatch
-	switch {
-	case h.task.Move != nil:
-	case h.isRunning:
-		isOutranked := h.rank < rank && (rank == classCritical || h.rank == classOverShare)
-		hasRunLess := ledger.EstimateWorkDone(h.task, now)/h.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
-		h.canLose = canEvict && (isOutranked || isPeerOrLower && h.rank != classCritical && hasRunLess)
-		isSpared := h.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
-		h.canYield = h.canLose || isPeerOrLower && !h.task.Spec.ForbidSuspension && h.slack > minRun && !isSpared
-	default:
-		isOutranked := h.rank < rank && (task.StartedAt == 0 || rank == classCritical || h.rank == classOverShare)
-		h.canLose = canEvict && (isOutranked || task.StartedAt != 0 && h.rank != classCritical && h.task.Spec.Power <= task.Spec.Power)
-		h.canYield = h.canLose
-	}
-}
-
-// isBetterThan orders drafts for one task by the work that they lose, and then by when it finishes.
-func (c *cellPlan) isBetterThan(other *cellPlan) bool {
-	return cmp.Or(cmp.Compare(c.droppedWork, other.droppedWork), cmp.Compare(getEnd(c.incoming), getEnd(other.incoming)),
-		cmp.Compare(c.changedCount, other.changedCount)) < 0
 }
 
 // resolveOvercommit changes holders until the draft fits, and reports whether it does.
@@ -397,15 +290,4 @@ func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.
 		decideWithCause(c.now, task, why)
 	}
 	return task
-}
-
-// admit gives task, the new record for which makeRoom made room, its profile
-// and decision. It returns the next revisions of the tasks that yield.
-func (c *cellPlan) admit(task *ledgerpb.Task) []*ledgerpb.Task {
-	displaced := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-	c.budget.RemoveProfile(c.incoming)
-	why := findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)
-	c.planner.assignProfile(c.now, task, c.cell, c.incoming)
-	decideWithCause(c.now, task, why)
-	return displaced
 }

@@ -58,7 +58,12 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 // isRelocatable reports whether a running task may lose its profile to incoming, in the expectation that another cell pulls it.
 func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	spec := task.Spec
-	return spec.Power*minRelocationRatio <= incoming.Spec.Power && len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil &&
-		now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < spec.Deadline-max(RejectionMargin, computeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task)) &&
+	// A program without state would start again from its beginning.
+	isMovable := len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil && (spec.Exec == nil || spec.StateBytes > 0)
+	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power {
+		return false
+	}
+	expiry := spec.Deadline - max(RejectionMargin, computeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
+	return now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < expiry &&
 		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
 }

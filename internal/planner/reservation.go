@@ -168,30 +168,3 @@ func (s *search) describeOutlook() outlook {
 	}
 	return outlook{obstacle: cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}}
 }
-
-// findRoom returns a draft that makes room for the task on another cell than
-// its own, or nil. It takes the first draft that costs no task its profile, and
-// otherwise the cheapest.
-func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, rank class, limit force) *cellPlan {
-	var best *cellPlan
-	remainingAttempts := roomProbeCount
-	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || limit == forceRelocate) {
-		remainingAttempts = probeCount
-	}
-	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
-	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
-			return false
-		}
-		if _, isBlocked := p.checkHost(task, cell); isBlocked {
-			return false
-		}
-		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, start, rank, limit) && (best == nil || plan.isBetterThan(best)) {
-			best = plan
-		}
-		remainingAttempts--
-		return remainingAttempts == 0 ||
-			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
-	})
-	return best
-}
