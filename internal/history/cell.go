@@ -11,6 +11,10 @@ import (
 // counts from the end of its millisecond, so that it cannot precede its own cause.
 const ledgerResolution = time.Millisecond
 
+// riseTolerance is by how much a reservation may precede the rise of a limit that caused it, in a cluster that
+// the run did not start. Its ledger and its simulator may have different clocks. A cut gets no more time.
+const riseTolerance = 100 * time.Millisecond
+
 // Cell is everything that a history holds about one cell.
 type Cell struct {
 	Name     string
@@ -105,6 +109,12 @@ func (c *checker) checkLimit(cell *Cell, source string, limit Curve) {
 		c.findings.add(RuleMeteredOverLimit, excess.Start, cell.Name, "metered %s, but the %s limit is %s",
 			formatLoad(excess.Load), source, formatLoad(excess.Limit))
 		break
+	}
+	if c.run.IsShared {
+		allowed = limit.getTrailingMax(GracePeriod + riseTolerance)
+		for index := range allowed {
+			allowed[index].Start -= riseTolerance
+		}
 	}
 	outages := c.run.getOutages(cell.Versions[0].Shard)
 	for excess := range cell.Reserved.FindExcesses(allowed.SubtractSafety(c.run.Safety), wholeRun) {

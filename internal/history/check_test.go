@@ -132,6 +132,25 @@ func (f *fixture) cutLimit(start time.Duration) {
 	f.meters = append(f.meters, Meter{start, "p1-c0", fullLimit, Load{200_000, 200_000}})
 }
 
+// raiseLimit makes the scenario leave the jobs of p0-c0 50 W until start. The job is reserved there from 1 s on.
+func (f *fixture) raiseLimit(start time.Duration) {
+	f.limits = append(f.limits, &Limits{[]string{"p0-c0"}, Curve{{0, lowLimit}, {start, fullLimit}}})
+	f.meters[0].Load = Load{200_000, 200_000}
+}
+
+func TestClockSkewBetweenMachinesIsNoViolation(t *testing.T) {
+	f := newFixture()
+	f.header.IsShared = true
+	f.raiseLimit(second + 50*time.Millisecond)
+	// The cell saw the job run for its whole duration, and the ledger for 50 ms less.
+	f.calls[0].Request.Duration = 39*second + 50*time.Millisecond
+	f.getEvent(JobExited, "p1-c0", Version{2, 3}).Time += 50 * time.Millisecond
+	result, err := Check(f.writeFile(t), nil)
+	if err != nil || len(result.Violations) > 0 {
+		t.Errorf("result = %+v, error = %v, expected no violation", result, err)
+	}
+}
+
 func (f *fixture) writeFile(t *testing.T) string {
 	path := filepath.Join(t.TempDir(), "history.jsonl.gz")
 	writer, err := Create(path, f.header)
@@ -238,6 +257,15 @@ var violatingHistories = []struct {
 		f.cells = append(f.cells, newCellCommit(newPosition(20*second-time.Millisecond), "p0-c0", CellReady, lowLimit))
 	}},
 	{RuleReservedOverLimit, "cut ignored for over 5 s", func(f *fixture) { f.cutLimit(35 * second) }},
+	{RuleReservedOverLimit, "cut ignored for just over 5 s on separate machines", func(f *fixture) {
+		f.header.IsShared = true
+		f.cutLimit(35*second - 10*time.Millisecond)
+	}},
+	{RuleReservedOverLimit, "before a rise on one machine", func(f *fixture) { f.raiseLimit(second + 50*time.Millisecond) }},
+	{RuleReservedOverLimit, "long before a rise on separate machines", func(f *fixture) {
+		f.header.IsShared = true
+		f.raiseLimit(second + 2*riseTolerance)
+	}},
 	{RuleReservedOverLimit, "a minority is no excuse", func(f *fixture) { f.cutLimit(30 * second); f.addKill(29*second, 50*second, "server-0") }},
 	{RuleReservedOverLimit, "late after the quorum's return", func(f *fixture) {
 		f.cutLimit(30 * second)
