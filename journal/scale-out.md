@@ -2,9 +2,10 @@
 
 Servers have 8 cores and 32 GiB, each on its own virtual machine. Each leads one shard and follows two.
 Traffic passes through user-space tunnels that take 1 to 1.5 of a server's cores, and a round trip is about
-2 ms. The 64,000 cells are 75 agent processes on four more machines. Every figure here is from one run.
+2 ms. The 64,000 cells are 75 agent processes on other machines. Every figure here is from one run;
+[throughput.md](../docs/throughput.md) has the current ones.
 
-## The full load
+## The full load, at first
 
 300,000 tenants first submit 5 million tasks that start hours later. Then they submit 40,000 jobs a second of
 95 s on average, which keeps about 3.8 million running.
@@ -40,7 +41,7 @@ milliseconds early. It compared the ledger's clock with the recorder's, and we m
 54 ms ahead. The rule now allows for that. The history was not kept, so it has not been checked again. No
 other rule fired.
 
-## Scaling
+## Scaling, at first
 
 17,280 cells, streamed jobs of 2 s, 6 s at an offered rate above capacity.
 
@@ -54,18 +55,73 @@ other rule fired.
 That is at most 3.0 times for five times the servers; the target is 4. The hash gives every shard the same
 share, and a stream waits for all of them, so we infer that the slowest machine sets the rate: the same one was the busiest
 at 9 and at 15 servers, while others were half idle. A client's batch also splits into one call a shard, so
-calls shrink as shards are added. Clients that route to the home shard's leader would remove both effects.
+calls shrink as shards are added.
+
+## Routing in the client
+
+We had inferred two causes of the poor scaling: forwarding, and streams that wait for the slowest shard. Both are gone.
+The client fetches the slot table and each shard's leader, and keeps one stream a shard, on which results come
+unordered. A stream for each shard was not enough by itself: the 1% of pinned tasks need a second shard, and in an
+ordered stream each would hold up everything behind it. In the same hour live tasks became pointer-free
+([shard-speed.md](shard-speed.md)). We did not run the full load with only one of the two, so their gains are not
+separated: together they took its p99 from 116 and 188 ms to between 24 and 41 ms in each 10 s, without a fault.
+
+Measuring saturation took three attempts.
+
+| Load | 3 servers | 15 servers | Why it misleads |
+| --- | --- | --- | --- |
+| Open loop, far above capacity | 28,000 | | Over a million retries of refused requests for each generator |
+| At most 4,500 outstanding for each shard | 76,000 | 231,000 to 246,000 | All of them pile up at the slowest shard, beyond its queue of 32,768 |
+| At most 24,000 outstanding in all | 74,000 | 321,000 | |
+
+The hash gives each shard the same share, so the cluster runs at the speed of its slowest machine, times the number
+of shards. At 15 servers the others had half of their cores idle, and the busiest lost a core to its host.
+
+A stream at first gave up a server that had been silent for 400 ms. At saturation that resent the whole backlog to a
+server that had to forward it. It now asks the silent server whether it still leads the shard.
+
+## A shard that is down
+
+12 shards; two servers were killed for 20 s, which left three shards without a quorum. Latencies are those of the
+requests that needed none of the three, in the worst 10 s of the outage. Each row is one run.
+
+| Client | Before, p50 and p99 | During | Cause |
+| --- | --- | --- | --- |
+| Stream, 16,000/s; a group of retries backs off as its youngest | 12 and 29 | 46 and 101 | 27 million retries inside the client |
+| Stream, 32,000/s; each retry backs off by itself | 13 and 27 | 15 and 32 | |
+| Unary, 16,000/s; up to 3 servers at once, then backoff | 12 and 34 | 16,000 and 30,000 | 80,000 waiting calls saturate the client's machine |
+| Unary, 16,000/s; retries wait in the client | 10 and 35 | 17 and 73 in the first 10 s, then seconds | The same machine, now by the calls' memory |
+
+The servers were never the cause: the first row was measured while the third one's client ran beside it. An open-loop
+unary client holds a goroutine and several kilobytes for each waiting call, so it needs a bound of its own.
+
+## 64,000 agents reconnect
+
+The full load has 75 agent processes and so 75 sessions, which says nothing about a real fleet. `--session-per-cell`
+gives each cell its own TLS connection. We cut all agents off from the servers for 4 s, at 40,000 requests a second.
+
+The fleet never came back. A leader that had had 4,272 sessions had 170 to 540 for the remaining 45 s, 60,148 cells
+were fenced, and the p99 reached 4.6 s. The servers had three idle cores each, and spent 0.7 on handshakes; the tunnels
+were full. Handshakes took longer than the 2 s timeout, established sessions missed their heartbeats, and both
+returned within a second. The checker also reported 6 successes without an exit event. Agents had lost streams to the
+simulator, which carry those events, so we think that they were lost there; the history was not kept.
+
+| Change | Why |
+| --- | --- |
+| A timeout doubles the delay, up to 3 ms for each cell of the shard | A fixed cap is either too short for 4,000 cells or too long for 40. Refusals still retry within a second. |
+| Any server redirects to the leader | It had named a random replica, whose own redirect was not followed: more than half of the attempts were wasted |
+| Every other attempt goes to the last leader | One handshake, not two |
+| The leader fences four times later while a tenth of its cells are returning | Otherwise the first cell to return starts an 8 s timer for its platform |
+
+Together: half of the sessions were back 4 s after the cut ended, 96% after 15 s and all after 29 s. They were not
+measured apart. Keeping the old connection through the cut would make a short one free, but does nothing for a long one.
 
 ## Memory and restart
 
-A live task takes 1,052 bytes of heap (`BenchmarkRestart`). With the collector's headroom, Pebble and the
-cells' timelines, a server with about 1.8 million had 4.3 GiB resident: 2.5 KiB a task, over the 2 KiB target.
-Less headroom would meet it, and would cost more marking, which already sets the tail.
-
-Three of these servers, with a million live tasks each, took 12.6, 13.5 and 16.8 s from a start to ready.
-Loading read, decoded and indexed each record on one goroutine, and sorted tasks by following pointers.
-Decoding now runs ahead in parallel, and the sort compares keys. On a busy 32-core machine, alternating on one
-store of a million tasks, a restart went from 9.2, 9.7 and 10.2 s to 7.2, 7.8 and 7.4 s.
+A live task took 1,052 bytes of heap and 2.5 KiB resident, and three servers with a million each took 12.6, 13.5 and
+16.8 s from a start to ready. Loading read, decoded and indexed each record on one goroutine, and sorted tasks by
+following pointers. Decoding in parallel and sorting keys took a restart from 9.2, 9.7 and 10.2 s to 7.2, 7.8 and 7.4 s
+on a busy 32-core machine. [shard-speed.md](shard-speed.md) has what encoding the live tasks gained after that.
 
 ## Ten times the fleet on one machine
 
@@ -81,10 +137,14 @@ This is an estimate: 640,000 cells, 88 million live tasks and 400,000 requests a
 
 | Limit | Why | Remedy |
 | --- | --- | --- |
-| Forwarding | 150 servers make 22,000 pairs, and no message holds more than one request. A batch's tail is the worst of 150 collectors. | Clients route by the slot table, with a stream for each shard |
-| The directory | Every server caches all 40,000 platforms, and probes every shard four times a second: 90,000 reads a second in all. | Probe on use; send directory deltas |
-| The request index | 30 days at a mean of 2,300 a second is 6 billion IDs, 40 million a shard, near the size at which the filters leave the cache. | Partition the index by time, or grow the cache |
-| Listing and watching | One watch holds a poll on every shard. | Index tenants by shard |
-| Pinned tasks | Nearly all of them cost a pointer, and a second commit. | Let the pin choose the home |
+| The slot table | 1,024 slots over 150 shards are 6 or 7 each, so the busiest has 15% more than the least busy, and the slowest machine sets the rate | More slots, weighted by measured speed |
+| Streams | A client has one stream a shard. At 2,700 requests a second a shard, a client of a few holds one request a message, so packets, not decisions, fill a server | Fewer, larger clients; a short delay before a send |
+| The directory | Every server caches all 40,000 platforms, and probes every shard four times a second: 90,000 reads a second in all | Probe on use; send directory deltas |
+| Quota shares | One leader visits 32 tenants a second, and reads every shard twice for each: 9,600 reads a second, and minutes to reach a tenant among thousands | Ask only the shards on which the tenant has tasks |
+| The request index | 30 days at a mean of 2,300 a second is 6 billion IDs, 40 million a shard. A rebalance scans all of a shard's to move any | Key the index by slot, and partition it by time |
+| Listing and watching | One watch holds a poll on every shard, and any shard that is down fails a listing | Index tenants by shard |
+| Pinned tasks | Nearly all of them cost a pointer, and a second commit | Let the pin choose the home |
 
-The loop, the log and a server's memory do not grow: each shard stays the size that was measured.
+The first two cost a fraction. We expect the directory and the quota rotation to break first, because their cost is the
+product of two numbers that both grow. The loop, the log, a server's memory and its 4,300 agents do not grow: each shard
+stays the size that was measured.
