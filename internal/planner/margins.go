@@ -21,11 +21,11 @@ var (
 	exitConcurrency = [2]int64{256, 96}
 	// minBurstDelays are the least such percentiles that are assumed, because a
 	// short delay at a low rate says nothing about the rate that the cluster sustains.
-	minBurstDelays = [2]delayEstimate{25_000, 100_000}
+	minBurstDelays = [2]delayEstimate{25_000, 40_000}
 )
 
 // One in smallerTaskDivisor of a burst's smaller tasks is expected to be still queued when a larger one exits.
-const smallerTaskDivisor = 8
+const smallerTaskDivisor = 4
 
 // margins adapts the time that a plan leaves unused to the delays that the shard observes.
 //
@@ -122,18 +122,29 @@ func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
 
 // computeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
 func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
-	spec, dataClass, burstSize := task.Spec, getDataClass(task.Spec), int64(0)
-	if counts := m.burstSizes[burstKey{spec.Deadline / 1000, dataClass}]; counts != nil {
-		for size, count := range counts {
-			if size < getSizeClass(spec.Power) {
-				count /= smallerTaskDivisor
-			}
-			burstSize += int64(count)
-		}
+	dataClass := getDataClass(task.Spec)
+	margin := m.exitDelays[dataClass].scale(finishMarginFactor, 1)
+	// A result takes longer to commit than a bare exit, so it must also precede their burst.
+	for class := range dataClass + 1 {
+		margin += max(m.exitDelays[class], minBurstDelays[class]).scale(m.countBurst(task.Spec, class), exitConcurrency[class])
 	}
-	delay := m.exitDelays[dataClass]
-	margin := delay.scale(finishMarginFactor, 1) + max(delay, minBurstDelays[dataClass]).scale(burstSize, exitConcurrency[dataClass])
 	return max(minFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
+}
+
+// countBurst returns how many exits of the data class may queue ahead of that of a job with spec.
+func (m *margins) countBurst(spec *ledgerpb.Spec, dataClass int) (burstSize int64) {
+	counts := m.burstSizes[burstKey{spec.Deadline / 1000, dataClass}]
+	if counts == nil {
+		return 0
+	}
+	ownSize := getSizeClass(spec.Power)
+	for size, count := range counts {
+		if size < ownSize {
+			count /= smallerTaskDivisor
+		}
+		burstSize += int64(count)
+	}
+	return burstSize
 }
 
 // computeInitialSlack returns the slack that the task had when it could first have started.
