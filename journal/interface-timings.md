@@ -101,9 +101,66 @@ paged read, which was not timed.
 
 On the large cluster the new calls took 536 and 571 ms (one run).
 
+## Second pass: an idle machine, several shards, and bulk administration
+
+Three servers on 16 cores with nothing else, and data on tmpfs. Small has 16 cells. Large has 6,400 cells, filled by `umbra bench
+--tenants 30000 --waiting 100000 --rate 10000 --duration 15s --warmup 1s --job-duration 1s --checked-rate 0 --seed 1877`, and
+then 100,000 rejected tasks of one tenant with random IDs: 360,000 tasks of 20,000 tenants, and 376,000 by the export. Times are in
+milliseconds. A command is the median of three runs, and a bulk command one run. Each column is one cluster, so "before"
+and "after" were not alternated, and other parts of the server changed between them. `umbra --help` takes 23.
+
+| Command | Small | Large, before | Large | Large, 4 shards |
+| --- | --- | --- | --- | --- |
+| One task, cell, artifact, tenant or token: `submit`, `plan`, `get`, `explain`, `cancel`, `drain`, `create` and so on | 31-40 | 38-45 | 33-43 | 32-51 |
+| `cluster` commands, with `transfer-leadership` and the first steps of both rotations | 32-55 | 36-78 | 34-90 | 37-69 |
+| `cluster set-replicas`, `add-shard` | 243, 1,060 | 273, 1,163 | 281, 1,185 | 264, 1,117 |
+| `task submit --wait` of a real program | 86 | 110 | 95 | 106 |
+| `artifact upload`, `download` of 20 MiB | 399, 119 | 505, 141 | 451, 119 | 451, 132 |
+| `cell list`, `tenant list` | 31, 32 | 134, 216 | 105, 133 | 159, 429 |
+| `task list` with a filter that matches few, of all tenants | 33-38 | 82-182 | 80-192 | 89-223 |
+| The same for the tenant with 100,000 tasks | 33-37 | **356-1,252** | 97-301 | 117-263 |
+| Completion of that tenant's task ID | 35 | **2,040, its timeout** | 37 | 48 |
+| `task plan` of 1,000 | 251 | **2,006** | 205 | 242 |
+| `task submit` of 10,000, and again | 637, 1,683 | 668, 1,265 | 595, 1,381 | 667, 1,680 |
+| `task cancel`, `task wait` of 10,000 by label | 1,134, 751 | 2,605, 1,739 | 1,589, 1,112 | 1,535, 1,087 |
+| `task list --csv`, `--json` of everything (small: 16,000) | 326, 659 | **14,842, 22,950** | 6,096, 15,432 | 7,691, 16,048 |
+| Revoking about 2,900 tokens | | **15,142** | 101 | 115 |
+| `backup create`, `verify` | 189, 116 | 6,418, 3,274 | 5,783, 3,131 | 6,915, 3,652 |
+| A JSON call about one record, as the median of 11 | 0.4-2.9 | 0.4-3.1 | 0.5-3.3 | 0.9-6.8 |
+| `/metrics`, the dashboard's fleet summary | 2.5, 1.7 | 20, 37 | 20, 33 | 10, 51 |
+
+Each bold row had its own cause, so each fix's gain is that row's.
+
+- **A tenant's filtered list** made two point reads and a decode for each task. It now takes the request index in chunks,
+  visits a chunk's rows in order of task id, and decodes only those that pass the prefilter. An index by state or label would
+  have added a write to every change on the submit path, and was again not built.
+- **Completion** listed the tenant's history. A filter can now name a prefix of the ID, which is a range of the index.
+- **`task plan`** made its calls one at a time.
+- **An export** waited for each page before it formatted it, and ran a regular expression on every field, which a profile
+  put at 29% of the command. The two were not timed apart.
+- **A revocation** rewrites the directory, so n of them cost n squared: 63 ms of server CPU each, on the way to 2,810. One call now
+  takes 10,000 IDs. Keeping revocations out of the directory would remove the cost, but the directory is what reaches
+  a server that has no quorum.
+
+Two more grew faster than their work, and were found by reading.
+
+- **Inputs.** A submission pinned each of its artifacts with a commit of its own, one after another. A batch now pins each artifact
+  once. 5,000 tasks with one input took 2,208 ms before and 461 after, on a contended machine (one run each).
+- **Idle watchers.** Each one woke every 5 ms and scanned the change feed, so their cost was watchers times commits. One
+  goroutine now scans it, and wakes the watchers of the changed task or tenant.
+
+With 3,000 idle watchers of as many tenants, at 400 requests/s on 16 cells, alternating the two builds:
+
+| | Before | After | No watchers (one run of each build) |
+| --- | --- | --- | --- |
+| p99 of a submission, ms | 8.1, 11.3, 11.8 | 2.1, 2.5, 3.5 | 2.3, 2.3 |
+| Cores of the three servers | 5.2, 5.2, 4.9 | 2.5, 2.6, 2.7 | 2.0, 1.9 |
+
+On a contended machine the same watchers had raised p99 from 9 to 148 ms.
+
 ## Left as it is
 
-- A filter is still a scan: under 1 µs a task without a tenant, and point reads through the index with one.
-- A full export costs the servers 31 to 42 µs a task, and the command about as much.
-- `task cancel` and `task plan` make one call a task, and a repeated file with relative deadlines makes two more.
-- Not timed: several shards, the commands that change membership or certificates, and the steps of a restore.
+- A filter is still a scan: about 0.4 µs a task without a tenant, and 2.6 µs with one.
+- `task cancel` makes one call a task, and a repeated file with relative deadlines makes two more.
+- A watch without a tenant still scans the feed by itself.
+- Not timed: the steps of a restore, and anything with a real fsync.

@@ -78,10 +78,10 @@ func listQuotaRows(quota *umbrav1.Quota, load *umbrav1.Load) []quotaRow {
 	}
 }
 
-// newQuotaRow shows a limit of 0 as the share that the scheduler gives every tenant.
+// newQuotaRow takes a limit of 0 to mean that only the fair share applies.
 func newQuotaRow[Amount int64 | float64](label string, used, limit Amount, format func(Amount) string) quotaRow {
 	if limit == 0 {
-		return quotaRow{label, format(used), "fair share", "-"}
+		return quotaRow{label, format(used), "no fixed limit", "-"}
 	}
 	return quotaRow{label, format(used), format(limit), format(max(0, limit-used))}
 }
@@ -118,7 +118,7 @@ func newTenantSetQuotaCommand() *cobra.Command {
 		Example: "  umbra tenant set-quota korin-survey --running-power 50kW --critical-power 5kW --weight 2\n  umbra tenant set-quota --default --live-tasks 10000",
 	}
 	quota, flags := &umbrav1.Quota{}, command.Flags()
-	flags.Var(newWattsValue(&quota.RunningPowerWatts), "running-power", "power of the tenant's running jobs")
+	flags.Var(newWattsValue(&quota.RunningPowerWatts), "running-power", "power of the tenant's running jobs and future reservations")
 	flags.Var(newWattsValue(&quota.CriticalPowerWatts), "critical-power", "power of its critical jobs")
 	flags.Var(parsedValue[float64]{&quota.ReservedEnergyWattHours, "energy", units.ParseWattHours, units.FormatWattHours}, "reserved-energy", "energy that its reservations cover")
 	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
