@@ -101,7 +101,7 @@ The full load has 75 agent processes and so 75 sessions, which says nothing abou
 gives each cell its own TLS connection. We cut all agents off from the servers for 4 s, at 40,000 requests a second.
 
 The fleet never came back. A leader that had had 4,272 sessions had 170 to 540 for the remaining 45 s, 60,148 cells
-were fenced, and the p99 reached 4.6 s. The servers had three idle cores each, and spent 0.7 on handshakes; the tunnels
+were fenced, and the p99 reached 4.6 s. The servers had three idle cores each, and spent 0.7 on handshakes; we infer that the tunnels
 were full. Handshakes took longer than the 2 s timeout, established sessions missed their heartbeats, and both
 returned within a second. The checker also reported 6 successes without an exit event. Agents had lost streams to the
 simulator, which carry those events, so we think that they were lost there; the history was not kept.
