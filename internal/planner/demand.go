@@ -18,8 +18,10 @@ const (
 	dataPadding = 100
 	maxPadding  = 5_000
 	// minFinishMargin is the least time between the end of a first profile and the deadline.
-	minFinishMargin      = 100
-	contendedStartMargin = 700
+	minFinishMargin = 100
+	// In a long backlog it is contendedStartMargin, or the duration over contendedStartDivisor if that is less.
+	contendedStartMargin  = 700
+	contendedStartDivisor = 32
 	// RejectionMargin is the least time between the end of a deferral and the
 	// deadline. It exceeds two failovers, so a new leader still decides in time.
 	RejectionMargin = 3_000
@@ -28,6 +30,9 @@ const (
 	// minRun is the shortest run that is planned before a suspension.
 	minRun = 500
 )
+
+// A large task cannot give way to a ramp in small steps, so it starts only with largeHeadroomFactor times the headroom.
+const largeHeadroomFactor = 5
 
 // moveAllowanceFactor times the wire time of its state lets a move wait for others on the backplane.
 const moveAllowanceFactor = 4
@@ -107,7 +112,7 @@ func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
 	if p.isBacklogShort() {
 		return margin
 	}
-	return max(margin, min(contendedStartMargin, computeInitialSlack(task)/2))
+	return max(margin, min(contendedStartMargin, task.Spec.Duration/contendedStartDivisor, computeInitialSlack(task)/2))
 }
 
 // newContinuationDemand returns the demand of a started task on its own cell.
@@ -149,6 +154,9 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
 	demand.Headroom = cell.cut.getHeadroom(now)
+	if demand.Headroom != (timeline.Load{}) && p.fleet.isLarge(task.Spec) {
+		demand.Headroom = timeline.Load{Power: largeHeadroomFactor * demand.Headroom.Power, Heat: largeHeadroomFactor * demand.Headroom.Heat}
+	}
 	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
 		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
 	}
