@@ -6,7 +6,7 @@
 // runs commands and queries through the router. The files, by layer:
 //
 // The process
-//   - server.go starts and stops it; peers.go dials the other servers.
+//   - server.go starts and stops it; peers.go dials the other servers; codec.go selects gRPC's codec.
 //   - health.go, metrics.go and pages.go serve readiness, metrics and HTTP pages.
 //   - restore.go and recovery.go run on a stopped server.
 //
