@@ -13,12 +13,11 @@ deadline and moves ten times as many, so any delay that its 200 ms of padding do
 
 Seed 31 then reached 0.951 on an idle host, with its leader killed as well, so the workload is not the cause.
 
-**What is not known.** Which delay it was. The histories were not kept, and the evaluator models neither periodic
+**What was not known.** Which delay it was. The histories were not kept, and the evaluator models neither periodic
 checkpoints nor a slow disk, which the results of jobs with state must pass. Seed 31 lost far more than the others
 with no more waiting for CPUs, so CPU time alone does not explain it.
 
-**Next.** Keep the histories, and list the accepted tasks that were rejected or late by cause. Then make the margin
-that postponement leaves follow the delays that agents report, and give the evaluator such delays. The wrong
+**The cause** was a burst of exits just before a shared deadline; see [margins.md](margins.md). The wrong
 assumption was that agreement in one undisturbed run validated a policy that spends all its slack.
 
 ## A test that was weakened, and restored

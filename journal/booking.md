@@ -49,6 +49,22 @@ a cell drain. That comparison also lacks postponement ([making-room.md](making-r
 **The price.** In the wave only a tenth of first deferrals have a reserved window; the others get an estimate, and
 a reservation later. The starting design expected most to have one.
 
+**Late windows.** A first decision now reserves the window at which the task would have booked, if a sampled cell has it
+free. That leaves the near future to urgent tasks, and free load still pulls the task forward. Mean of eight workloads of 160 cells:
+
+| Cells that take late windows | First deferrals reserved | Goodput | Windows kept | Large tasks finished |
+| --- | --- | --- | --- | --- |
+| None | 0.10 | 0.941 | 0.989 | 0.57 |
+| **Every second one** | 0.40 | 0.942 | 0.981 | 0.56 |
+| All | 0.61 | 0.940 | 0.974 | 0.53 |
+| All, up to 65% of their limit | 0.44 | 0.938 | 0.983 | 0.53 |
+
+With three cells in four, two waves kept only 94 and 95% of their windows. In a wave 28% of the requested work cannot run at all, so not every deferral can have a window.
+
+**Earlier rejections.** Before its latest feasible start, a rejection is certain only if the task exceeds a cell or a quota. A cancellation,
+an early exit or a wrong forecast can make room for any other. The one certain case that was missed is a started synthetic job that has fallen
+too far behind; it held its power until its deadline, and is now rejected at once.
+
 ## An opening window
 
 With 50,000 waiting tasks and a forecast opening, booking all of them gave 0.928 and the waitlist gives 0.971, the
@@ -71,6 +87,8 @@ Each figure is one run; the cluster runs are of `7b8c11f` on an idle 32-core AMD
 agreed with a cluster within 0.004 each time that the two were compared. The last row does not halve the greedy
 baseline's loss: what goes unplaced there is almost all tasks of 900 W and more, which the baseline fits by moving
 every other job for free.
+
+Later changes are in [margins.md](margins.md), [relocation.md](relocation.md) and [fairness.md](fairness.md).
 
 ## The rejection margin
 
