@@ -22,7 +22,11 @@ import (
 
 // agentNiceness keeps hundreds of runnable agents from starving the servers and
 // the simulator, which in a real fleet have machines of their own.
-const agentNiceness = 15
+// A cluster of fewer than minNicedProcesses needs no such help, and any other busy program would starve its agents.
+const (
+	agentNiceness     = 15
+	minNicedProcesses = 64
+)
 
 // The roles of a Process.
 const (
@@ -130,7 +134,7 @@ func (p *Process) runChild(command *exec.Cmd, started chan<- error) {
 		started <- err
 		return
 	}
-	if p.Role == RoleAgent {
+	if p.Role == RoleAgent && len(p.cluster.Processes) >= minNicedProcesses {
 		// A failure only leaves the agent at the normal priority.
 		_ = unix.Setpriority(unix.PRIO_PGRP, command.Process.Pid, agentNiceness)
 	}

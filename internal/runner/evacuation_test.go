@@ -1,7 +1,9 @@
 package runner
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -167,7 +169,7 @@ func TestCheckpointPlane(t *testing.T) {
 		check: func(t *testing.T, _ *report.Report, tasks []report.TaskLine) {
 			for _, task := range tasks {
 				if task.FinishedAt == nil || *task.FinishedAt > 12 {
-					t.Errorf("task %s finished at %v, expected the time of its exit during the outage", task.RequestID, task.FinishedAt)
+					t.Errorf("task %s finished at %v, expected the time of its exit during the outage", task.RequestID, *cmp.Or(task.FinishedAt, new(math.Inf(1))))
 				}
 			}
 		},
