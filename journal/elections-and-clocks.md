@@ -26,7 +26,7 @@ On real processes with 640 agent connections the first commit still took 83 to 9
 server's memory (24 to 35 ms) and then closes its sockets one by one (50 ms), so one follower saw its reset at 24 ms and
 the other, which refused the pre-vote until then, at 75 ms. A follower that sees a reset now tells the others. They ping
 the leader, and give up on it after two ticks and four round trips without any message. A false reset thus causes an
-election only if the leader is stalled at that very moment.
+election only if the leader is stalled at that very moment. [failover.md](failover.md) continues this.
 
 A leadership transfer refuses proposals while it lasts, and Raft resumes accepting them if it times out. The
 state machine chains its transactions, so such a hole would void everything after it. A replica is therefore
