@@ -32,7 +32,9 @@ about 52%), and on large tasks (72% to about 59%); their tasks under 50 W still 
 It finishes 17 to 41% of its work in the wave. The figure ranks tenants with at least 20 tasks by requested watt-seconds, which are heavy-tailed: one
 task of 1,800 W for 60 s outweighs 30 mean ones. About half of the large work is not finished, so among some 200 such tenants one always
 loses the task that is most of its work. The figure follows the large tasks: it is 0.74 at 0.8 of the budget, and 0.90 on a fleet that has only large tasks.
-This is inferred from those runs; the worst tenant's tasks were not listed one by one. Relocation
+In a run on 640 agent processes, the four worst tenants finished 59 to 84% of their
+tasks, but each lost one of 1,690 to 1,800 W that was 49 to 72% of its work. Three of those were pinned to a platform, and every platform has a cut that
+leaves no cell large enough for more than half of the run. Relocation
 ([relocation.md](relocation.md)) raised the large tasks' share, but hardly the minimum.
 
 ## A quota that a move evaded
