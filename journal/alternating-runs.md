@@ -25,4 +25,4 @@ assumption was that agreement in one undisturbed run validated a policy that spe
 Under a load average of 400, two evacuation cases failed: jobs finished before their move, and jobs that rewrite all
 their state sent 1.6 times its size against a limit of 1.5. The default cases now use jobs that outlast the run and
 the structural bound of 4.2, which is looser, as the audit noted. `TestLongEvacuatedJobsFinish` keeps the three cases with their
-original durations and limits.
+original durations and limits. [The default cases are strict again since](fault-runs.md#the-evacuation-tests-strict-again), and that test is gone.
