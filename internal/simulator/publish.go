@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -153,11 +154,16 @@ func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbra
 		BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatWatts: fleet.TransferHeatWatts,
 		Degraded: cell.isDegraded, InEclipse: cell.isInShadow,
 	}
+	// A ramp may have risen since the cell's last sample, which holds until the forecast's own first rise.
+	sensed := cell.limits
 	for i, step := range forecast {
-		limits := cell.thermal.derate(step.Limits)
-		if i == 0 {
-			limits = getLowerLimits(limits, cell.limits) // A ramp has risen since the last sample.
+		if step.Limits.PowerMilliwatts > forecast[max(0, i-1)].Limits.PowerMilliwatts {
+			sensed.PowerMilliwatts = math.MaxInt64
 		}
+		if step.Limits.HeatMilliwatts > forecast[max(0, i-1)].Limits.HeatMilliwatts {
+			sensed.HeatMilliwatts = math.MaxInt64
+		}
+		limits := getLowerLimits(cell.thermal.derate(step.Limits), sensed)
 		powerWatts, heatWatts := float64(limits.PowerMilliwatts)/1000, float64(limits.HeatMilliwatts)/1000
 		telemetry.RatedPowerWatts, telemetry.RatedHeatWatts = max(telemetry.RatedPowerWatts, powerWatts), max(telemetry.RatedHeatWatts, heatWatts)
 		if i == 0 {

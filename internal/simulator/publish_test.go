@@ -61,3 +61,15 @@ func TestFitForecastFoldsItsTailIntoTheLowestLimit(t *testing.T) {
 		t.Errorf("last step = %v, expected %v", last, expected)
 	}
 }
+
+func TestForecastKeepsTheSensedLimitUntilItsFirstRise(t *testing.T) {
+	s := &Simulator{config: Config{Fleet: scenario.NewFleet(1, 1)}, cells: []cell{{limits: scenario.Limits{PowerMilliwatts: 2000, HeatMilliwatts: 1000}}}}
+	telemetry := s.newTelemetry(0, []scenario.Step{
+		{Limits: scenario.Limits{PowerMilliwatts: 2000, HeatMilliwatts: 1007}},
+		{Start: time.Second, Limits: scenario.Limits{PowerMilliwatts: 1900, HeatMilliwatts: 1007}},
+		{Start: 2 * time.Second, Limits: scenario.Limits{PowerMilliwatts: 1900, HeatMilliwatts: 1500}},
+	})
+	if steps := telemetry.Forecast; telemetry.HeatLimitWatts != 1 || steps[0].HeatLimitWatts != 1 || steps[1].HeatLimitWatts != 1.5 {
+		t.Errorf("telemetry = %v, expected the heat limits 1, 1 and 1.5 W", telemetry)
+	}
+}
