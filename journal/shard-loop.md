@@ -19,7 +19,7 @@ half of what the loop has for a whole task.
 | Option | Verdict |
 | --- | --- |
 | Read on the loop | Kept only as the fallback for an outdated lookup. |
-| A Bloom filter of all history in memory | Its memory and its rebuilding follow history, not live state. Not built. |
+| A Bloom filter of all history in memory | Its memory and its rebuilding follow history, not live state, so it was not built at first. It is now: 2 to 8 bytes a task, built in the background. A lookup went from 11 µs to 0.6. |
 | The caller reads first, and notes the store's sequence | Kept. The loop remembers the tasks that finished since, for at least 0.1 s. |
 
 The index key ends with the task's ID. Replicas expire tasks at their own times, so without it a slow
@@ -58,8 +58,40 @@ Opening an iterator for a lookup was 80% of all allocation. Level 0 held 59 file
 spans one retention, so it overlaps its neighbors and adds a sublevel, but no key is covered 8 times, and so
 nothing was ever compacted. The default compacts at an overlap of 2, and is back. In a repeat of 6 minutes
 the leader's memory went from 301 MB at 2 minutes to 327 MB, and those allocations were gone from its profile.
-A soak of 30 minutes has not been run to its end. The figures of
+The first figures of
 [shard-speed.md](shard-speed.md) and [scale-out.md](scale-out.md) were measured with 16.
+
+### With the filter
+
+Lookups no longer pay for a deep level 0, so we tuned again. `BenchmarkStore` now offers 100,000 tasks a second that
+end after about 2 s. Each column is six variants at once on a loaded machine, one run each, in µs of CPU a task.
+
+| Variant | First run | Second run |
+| --- | --- | --- |
+| Threshold 4 | 23.6 | 26.3 |
+| Threshold 4, large values in blob files | | 25.0 |
+| Threshold 16, at most 32 files | | 24.5 |
+| The same, with blob files | | 21.7 |
+| Threshold 16, each file within one table | 20.3 | |
+| The same, flushing at 64 MiB | 20.2 | |
+| Threshold 8, files within tables, memtables of 128 MiB | 20.0 | |
+| Threshold 32, files within tables, a base level of 64 MiB | 19.4 | |
+
+The feed was half of all compaction: 1,359 MB for 3 million tasks, and 152 MB once its files held nothing else and could
+be moved. Pebble never merges files that it moves, so a quiet store would collect several tiny ones every 15 s. Files
+therefore end with their table only while flushes are due to their size. We chose that, with threshold 24 and at most 36 files;
+this exact combination was measured only end to end. The limit on files is what ends the pile-up above, and
+`TestChainOfOverlappingFlushesIsCompacted` fails with threshold 16 alone.
+
+The rest follows the number of rows, four a task. Keeping young tasks out of the live table would halve it, at the price of a
+second recovery path through the feed. It was not built.
+
+A soak of 30 minutes followed, at 3,000 tasks a second on 640 cells with a retention of 60 s. For 16 minutes the leader
+went from 315 to 374 MB resident, with at most 42 files in its store. Then other work starved the machine, and the shard
+did not answer for 75 s. The leader's memory peaked at 1,363 MB, fell to 474, and rose by about 85 MB a minute to the end, while
+its heap in use was 187 MB. That is the rate of `khugepaged`, which was filling the partly freed huge pages again. The server now
+forbids huge pages far beyond the heap in use. The followers ended at 351 and 364 MB, and each replica's disk stayed between 430 and
+800 MB from the tenth minute. The soak was not repeated with that fix.
 
 Memtables of 128 MiB made a lookup take 98 to 172 µs. Pebble charges memtables to the block cache, and they
 had displaced the Bloom filters. The cache is now sized for the most memtables that can exist. The same cliff

@@ -1,6 +1,7 @@
 # Decisions a second on one shard
 
-The target is 100,000 a second, five times a batched ledger on etcd. We reached about half of that rate.
+The target is 100,000 a second, five times a batched ledger on etcd. A first round reached about half of
+that rate, and a [second](#the-second-round) about two thirds.
 All machines are AMD EPYC virtual machines with 1 MiB of L2 cache a core and a shared L3.
 
 ## Roofline
@@ -46,7 +47,7 @@ for Go's string maps, whose lookup is too long for several to overlap.
 Pacing the collector by time landed together with huge pages, and its own gain was not measured; the first row
 has a fixed `GOGC`.
 
-Generated marshalling code (vtprotobuf) was considered and not built. Moving the encoder removes all of its
+Generated marshalling code (vtprotobuf) was considered and not built in this round. Moving the encoder removes all of its
 time from the loop, not two thirds, and needs no second code generator.
 
 ## End to end
@@ -74,10 +75,78 @@ The etcd ledger does less: it has no API hop, keeps no timeline and commits no e
 15% faster, not twice as fast. The bare log commits in 0.9 ms, which is already half of etcd's whole answer,
 so that target leaves nothing for the API, and a request passes a dozen goroutine wake-ups.
 
+## The second round
+
+It changed the layout of live tasks ([task-encoding.md](task-encoding.md)), the lookup of finished request IDs and the
+store's compaction ([shard-loop.md](shard-loop.md)).
+
+### The machines
+
+A pointer chase on our busy Zen 5 guest took 170 to 180 ns over 4 MiB and 260 ns over 256 MiB, at 2.8 GHz. So the L3
+cache is of no use there, and 10 µs buys about 45 misses. Copies of one benchmark that ran at the same time
+differed by 15%. Where a row below says quiet, it is from an otherwise idle 32-core Zen 3 guest.
+
+The first touch of memory took 0.07 ns a byte, or 4.2 when, we infer, the host had to provide it. That is 9 ms for a
+huge page. The first rate of a run often has a worse tail than the next, higher one.
+
+### Each change
+
+| Change | Measure | Before | After |
+| --- | --- | --- | --- |
+| Encoded tasks, generated codecs, open-addressed indexes; encoding on the loop | `BenchmarkCore`, quiet, leader and follower, µs | 10.9 and 8.3 | 10.2 and 5.9 |
+| A filter of request IDs | Lookup, µs a task | 11 in a server's profile | 0.5 to 0.8 in `BenchmarkStore` |
+| Prefetchable tables for cells and tenants, a fast path in `Fit`, fewer allocations | `BenchmarkCore`, busy, leader, µs | 15.2 | 13.9, within the noise |
+| Encoding off the loop again | `BenchmarkCore` with 10% pinned, quiet, leader, µs | 11.4 | 9.6 |
+| Copying a task's encoding off the loop too | The same, two alternating runs | 9.7 and 10.9 | 10.6 and 9.6: no gain shown |
+| Profile-guided optimization, not kept | The same | 10.6 and 9.6 | 9.5 and 9.8 |
+| Locking the loop to a thread, not kept | Decisions a second at saturation, busy | 45,900 | 45,100 |
+
+Four changes have no figure of their own: allocating changes in blocks, prefetching cells before they are ranked,
+prefetching in the store's writer, and collecting a small heap after 384 MiB instead of 1 GiB. Nor has the reservation of
+huge pages at the start. It replaced `MADV_COLLAPSE`, which had held the lock that page faults need for 0.6 s of a 9 s run.
+
+Profile-guided optimization also showed no gain end to end, and it makes every first build compile all dependencies again.
+
+### End to end
+
+Quiet, 6 s a rate (5 s for unary), one run for each figure. The layout is that of the first round.
+
+| Protocol | Offered | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| Streamed | 45,000 | 4.3 | 12 |
+| Streamed | 55,000 | 5.8 and 6.6 | 44 and 74; 156 with profile-guided optimization |
+| Streamed | 65,000 | 7.5 | 83 |
+| Streamed | 70,000 and 80,000; 61,100 and 65,800 decided | | |
+| Unary | 26,000 | 4.3 | 17 |
+| Unary | 32,000 | 4.6 | 25 |
+| JSON, busy machine | 12,000 | 3.2 | 7.5 |
+
+On the busy machine, 50,000 a second for 60 s overloaded the shard: it decided 37,900 a second. Overload costs
+throughput. Refused requests return, queued commands leave the cache, and visits of the overloaded platforms' cells
+grew to 27% of the loop. The promise check found nothing in that run.
+
+### Roofline by stage
+
+From the quiet profile at 65,000 a second, in µs a task.
+
+| Process | All | Stages |
+| --- | --- | --- |
+| Leader | 68 | Loop 14.2; decoding requests and reports 2.8; API 2.7; store writer 2.6; sending schedules 2.3; collector 2.0; encoding 1.5. Most of the rest is Pebble, the kernel and the scheduler. |
+| Each follower | 43 | In a profile at saturation: Pebble's flushes and compactions 39%, the loop 26%, the store writer 12% |
+| Load generator | 15 | |
+| **Sum** | **169** | The budget at 100,000 a second is 160. |
+
+| The loop | Placement and decision | Apply | Prefetching, and decoding the task that exits | Commit effects | Ranking and visits | Planner indexes | Other |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 14.2 | 2.6 | 2.5 | 2.4 | 1.8 | 1.3 | 1.0 | 2.6 |
+
+We expected the layout to halve the loop. It removed the collector's work and most of the encoding, but an exit must
+now decode its task, and no other part is over a fifth. The same loop takes 9.6 µs alone on the machine and 14 beside
+the other stages, which share its caches.
+
 ## What would reach 100,000
 
-The loop must halve again, and what is left is spread over the records' layout. A live task is nine heap
-objects, and its cell is found by name in three maps. Dense cell indexes, an open-addressed request index
-that can be prefetched, and tasks in flat arrays would remove most of the misses and most of the collector's
-work, at the price of no longer sharing protobuf records among the ledger, the log and the agents. Until
-then, shards are the way: three on three 8-core servers decide 80,000 a second ([scale-out.md](scale-out.md)).
+The loop must lose another 40%. These are estimates from the profile: agents' updates built on another goroutine
+(10%), a pause between the visits of a cell whose waiters do not fit (3%, and more under overload), and new tasks
+allocated in blocks (5%). That is not enough, so the rest would have to come from deciding for disjoint platforms in
+parallel, which is what shards do ([scale-out.md](scale-out.md)).

@@ -8,7 +8,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +32,8 @@ const (
 	// A heap beyond a quarter of the machine's memory, or maxReservedBytes, has small pages.
 	maxReservedBytes   = 4 << 30
 	reservedBlockBytes = 16 << 20
+	// spareHugeBytes exceeds what the heap grows by in a tuneInterval.
+	spareHugeBytes = 192 << 20
 )
 
 // Tune adjusts the heap until ctx ends.
@@ -43,9 +47,12 @@ const (
 // It also asks for transparent huge pages, which many distributions grant only
 // on request. Most of a decision's time is cache and TLB misses.
 func Tune(ctx context.Context) {
-	reserveHugePages()
+	reserved := reserveBlocks()
 	if os.Getenv("GOGC") == "" {
-		paceCollections(ctx)
+		go paceCollections(ctx)
+	}
+	for isLive := true; isLive; isLive = wait.Sleep(ctx, tuneInterval) {
+		reserved.adviseBlocks(readMetric("/memory/classes/total:bytes") - readMetric("/memory/classes/heap/released:bytes"))
 	}
 }
 
@@ -87,20 +94,38 @@ func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration) bo
 	return allocatedBytes >= computeHeadroom(liveBytes, minHeadroomBytes)
 }
 
-// reserveHugePages grows the heap without touching it, asks for huge pages there,
-// and frees it again. The runtime maps each new part of the heap without the
-// advice and touches it at once, but it never unmaps one, so the advice lasts.
-// A refusal costs only speed.
-func reserveHugePages() {
+// reservation is a part of the heap that was mapped in advance. The runtime maps each
+// new part without advice and touches it at once, but never unmaps one, so advice lasts.
+type reservation struct {
+	// addresses has the start of each block, in ascending order. The first hugeCount get huge pages.
+	addresses []uintptr
+	hugeCount int
+}
+
+// adviseBlocks asks for huge pages in the lowest blocks, which the runtime uses first, and
+// forbids them far beyond usedBytes. After a burst, the kernel would otherwise fill every
+// partly freed huge page again. A refusal costs only speed.
+func (r *reservation) adviseBlocks(usedBytes uint64) {
+	neededCount := min(int((usedBytes+spareHugeBytes)/reservedBlockBytes), len(r.addresses))
+	for ; r.hugeCount < neededCount; r.hugeCount++ {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.addresses[r.hugeCount], reservedBlockBytes, unix.MADV_HUGEPAGE)
+	}
+	for ; r.hugeCount > neededCount*5/4; r.hugeCount-- {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.addresses[r.hugeCount-1], reservedBlockBytes, unix.MADV_NOHUGEPAGE)
+	}
+}
+
+// reserveBlocks grows the heap without touching it, and frees it again. The result may be empty.
+func reserveBlocks() (reserved reservation) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
-		return
+		return reserved
 	}
 	byteCount := int(min(system.Totalram*uint64(system.Unit)/4, maxReservedBytes))
 	// The runtime would crash where a limit on the address space or on overcommit refuses the mapping.
 	probe, err := unix.Mmap(-1, 0, 2*byteCount, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil || unix.Munmap(probe) != nil {
-		return
+		return reserved
 	}
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
@@ -108,6 +133,9 @@ func reserveHugePages() {
 	blocks := make([][]byte, byteCount/reservedBlockBytes)
 	for index := range blocks {
 		blocks[index] = make([]byte, reservedBlockBytes)
-		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
+		reserved.addresses = append(reserved.addresses, uintptr(unsafe.Pointer(&blocks[index][0])))
 	}
+	runtime.KeepAlive(blocks)
+	slices.Sort(reserved.addresses)
+	return reserved
 }

@@ -27,7 +27,11 @@ func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
 }
 
 func TestReservedHeapIsNotResident(t *testing.T) {
-	reserveHugePages()
+	reserved := reserveBlocks()
+	reserved.adviseBlocks(maxReservedBytes)
+	if reserved.adviseBlocks(0); reserved.hugeCount == 0 || reserved.hugeCount*reservedBlockBytes > 2*spareHugeBytes {
+		t.Errorf("%d blocks have huge pages after a burst, expected about %d bytes", reserved.hugeCount, spareHugeBytes)
+	}
 	var usage unix.Rusage
 	if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
 		t.Fatal(err)
