@@ -18,6 +18,34 @@ precede the watch event of its commit, and a job event can precede or follow the
 The 640-cell wave (54,000 tasks, 198,544 commits, 252 MB of JSON, 36 MB compressed) was checked in 11.5 s and 19 CPU-seconds
 on a loaded machine. The report still keeps 4 bytes a sample, and the runner 32 bytes a task plus its map's overhead.
 
+## Millions of tasks
+
+One goroutine encoded the history and one decoded it, and the partitions went uncompressed to a temporary directory that
+may be in memory. Now chunks are encoded and decoded several at a time, and the partitions are compressed, beside the history.
+On a loaded machine, alternating, the check of 54,000 tasks went from 13.5, 16.0 and 17.9 s to 8.2, 9.9 and 11.6 s, for 19%
+more CPU time. The pass that splits the records is still serial, and takes two thirds of the time.
+
+| Tasks | Commits | History | Check | Peak memory of the check | Of the whole run |
+| --- | --- | --- | --- | --- | --- |
+| 54,000 | | 36 MB | 8 to 12 s, 22 CPU-seconds | 0.34 to 0.37 GB | |
+| 1,890,000 | 7.0 million | 1,068 MB | 155 s, 640 CPU-seconds, on 8 cores | 0.68 GB | 0.80 GB |
+
+The large check used 1.9 GB of temporary disk. Memory is not constant, only small: 32 bytes a task in the runner, 4 a sample
+in the report, and a block for each partition. What does grow is an outage: each unanswered call is a goroutine, and a run
+that left 153,000 unanswered took 2.5 GB.
+
+## Clocks on separate machines
+
+Two rules were changed after runs that they failed. Both had compared times from different machines.
+
+- `success_without_work` fired for 598 of 60,169 tasks once a shard's leadership had returned to a restarted server. The first
+  leader's clock was 60 ms ahead of the second's. In the three that we traced, the cell had seen the job run for its whole
+  duration, 10.0008 s for 10 s, and the ledger for 9.947 s. The cell's own start and exit now count as evidence too.
+- `reserved_over_limit` fired 3,486 times in the large run above, although no publication took over 330 ms. The first findings
+  were 7 mW over the scenario's limit and one sample over the simulator's, which is what a ledger a few milliseconds behind
+  the simulator gives during a rise. That is an inference: the history was too large to bring back. In a cluster that the run
+  did not start, a reservation may now precede a rise by 100 ms. Cuts and meters get no more time.
+
 ## Decisions that keep it strict
 
 - **Two limits.** Reservations and meters are held to the scenario's own curve and to the simulator's samples. The second
