@@ -19,6 +19,9 @@ const (
 	// firstTickDelay lets a new leader answer the calls that waited for the election
 	// before it starts the planner's own work, which has accumulated on a follower.
 	firstTickDelay = 20
+	// The registrations' turn ends once their cells have maxCapturedTasks, because
+	// captureSchedules reads every one of those after the time slice.
+	maxCapturedTasks = 1024
 	// A class's turn ends after maxTurnCommands, even if the clock stands still.
 	maxTurnCommands = 1024
 )
@@ -139,9 +142,19 @@ func (c *Core) runQueue(class commandClass) error {
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
 		}
+		if class == classRegistration && c.countCapturedTasks() >= maxCapturedTasks {
+			break
+		}
 		clock = c.log.Now()
 	}
 	return nil
+}
+
+func (c *Core) countCapturedTasks() (taskCount int) {
+	for _, cell := range c.sessions.registered {
+		taskCount += c.state.Cell(cell.name).TaskCount()
+	}
+	return taskCount
 }
 
 func (c *Core) runChunk(class commandClass, chunk []queuedCommand, now int64) (err error) {
