@@ -91,7 +91,8 @@ went from 315 to 374 MB resident, with at most 42 files in its store. Then other
 did not answer for 75 s. The leader's memory peaked at 1,363 MB, fell to 474, and rose by about 85 MB a minute to the end, while
 its heap in use was 187 MB. That is the rate of `khugepaged`, which was filling the partly freed huge pages again. The server now
 forbids huge pages far beyond the heap in use. The followers ended at 351 and 364 MB, and each replica's disk stayed between 430 and
-800 MB from the tenth minute. The soak was not repeated with that fix.
+800 MB from the tenth minute. The soak was not repeated with that fix. A program that kept one page of each MiB after a burst
+of 1.6 GB stayed at 64 to 65 MiB for three minutes with it; we did not run that program without it.
 
 Memtables of 128 MiB made a lookup take 98 to 172 µs. Pebble charges memtables to the block cache, and they
 had displaced the Bloom filters. The cache is now sized for the most memtables that can exist. The same cliff
