@@ -26,6 +26,9 @@ Seed 31 on 640 agent processes, one run each. The commits also hold other change
 | `c2f531d` | A floor under the delay in the burst's term; agents at a lower CPU priority | 8 | 0.934 | 98.5% | 274 |
 | `c4a6e0f` | Moves and relocations keep part of the margin; jobs with data precede the burst of those without | 8 | 0.950 | 99.9% | 0 |
 
+Seed 32 at `c4a6e0f`, on 16 CPUs and a disk shared with other load, gave 0.943 with 99.6% of accepted tasks finished; its p99 latency was 235 ms. Virtual time gives
+0.947 to 0.948 for the two files, and the greedy baseline 0.87. The oscillating workload below gave 0.869 on 160 busy agent processes.
+
 The second row was a wrong assumption: exits took 4 ms until the host saturated, so latency at a low rate says nothing about capacity. It also gave the
 large jobs the least margin, which turned a 650 ms stall into 16 points. The first two histories both show that stall. We infer that 640 runnable agents starved the
 leader, which separate machines would not do, and it has not appeared since the agents have the lower priority. The two changes of the third row were not measured apart.
@@ -48,6 +51,8 @@ It does not model a host on which everything slows at once, so it is kinder than
 
 The burst's term costs under 0.001 on the wave with fast agents. On the Alibaba trace, where every job has state and most share the last deadline, it
 costs 0.012 (0.958 against 0.970; the planner before gave 0.974). Minimums of 60 and 100 ms in place of 200 ms gained 0.02 on a wave of jobs of a few seconds.
+
+On seed 101, in virtual time at `c4a6e0f`, the day on Iridium orbits gives 0.965 (greedy 0.901) and the Alibaba trace 0.960 (greedy 0.593).
 
 ## Other kinds of workload
 
