@@ -34,7 +34,9 @@ large jobs the least margin, which turned a 650 ms stall into 16 points. The fir
 leader, which separate machines would not do, and it has not appeared since the agents have the lower priority. The two changes of the third row were not measured apart.
 
 Two more runs on the busy CPUs collapsed to 0.16 and 0.19 with P2 and P4 violated, because the shard had no quorum for a minute at a time. One was at a load
-average of 200; in the other the leader reported a stalled disk, at a load average of 2,400. No margin covers that.
+average of 200; in the other the leader reported a stalled disk, at a load average of 2,400. That second run (`c4a6e0f`, seed 31) shared its disk with a four-shard run at ten times the fleet and two soaks. The
+stall began 8 s in, with the fleet a third full, and recurred 8 s after a new leader was ready. The same binary and file gave 0.950 four minutes later, so we
+attribute it to the disk, but the disk's latency was not recorded. The first run (`20fb442`) began to fail at 17 s, and its cause was not established. Neither history was kept.
 
 ## The evaluator
 
