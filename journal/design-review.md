@@ -51,6 +51,11 @@ rewritten as editors and spreadsheets save them, 228 variants in all. None was m
 `systemd-analyze verify` accepts both units, and is now a test. Its exposure rating of the server's unit went from 7.9 to
 3.9. The units have still not run under systemd.
 
+The manual's commands were run from a clean clone, the long ones shortened. One failed: the 64-cell wave of
+[Running scenarios](../docs/scenario-runs.md), on a host whose load average had reached 640. Cells were fenced 12 times without a fault, and nine
+agents lost their sensor streams. Three P3 findings were exits whose events were lost with one of those streams. Two P2 findings
+were a starved agent's old draw. That run was not repeated on an idle host; see [the audit](release-audit.md).
+
 ## Structure
 
 | Finding | Change |
