@@ -54,6 +54,26 @@ remains is mostly a cost for each message, since the leader sends one after ever
 A process with one cell took 0.3% of a core and 8.7 MB (PSS) in a 64-cell eclipse wave. `GOGC=50` saved 6% of
 that memory, so the default stayed.
 
+## An idle agent
+
+In an eclipse wave on 640 processes, the Go scheduler and its monitor thread were 42% of the agents' samples, and about
+60% of their CPU time was spent with no task at all. A trace showed seven wake-ups a second: the leader's keepalive, the
+agent's own heartbeat, the sensor's ping, and a stale timer.
+
+Cores used by 64 agents. The variants of a row ran at the same time on loaded CPUs, so only a row compares.
+
+| Change | Idle | At 40 requests/s |
+| --- | --- | --- |
+| Pooled transfer connections | 0.160 to 0.159 | 0.258 to 0.234 |
+| One thread, not two | 0.159 to 0.119 | 0.234 to 0.183 |
+| Both, with a heartbeat only in answer to the leader, keepalives every 400 ms, and no timer for an accepted exit | 0.118 to 0.051 | 0.216 to 0.116 |
+
+Two threads were also too few for an evacuation, so the agent now changes `GOMAXPROCS` with its work.
+
+For processes of 1,000 cells, the sensor's batches grew to 32 ms and got generated encoders, the threads fell to two, and
+the leader paces its responses. At 10,000 jobs a second the agents then used 0.25 cores and the simulator 0.05, against
+0.97 and 0.23 at 17,000 before. Those are single runs on loaded CPUs, with the changes measured together.
+
 ## Wrong guesses
 
 - A scrub was started whenever a peer asked for a version that was not there. That is the normal result of

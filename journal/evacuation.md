@@ -58,9 +58,59 @@ rewrites half of a copy while that copy is sent is paused at once.
 The target restores the pre-copy before it sends its receipt. Before that, a cold move of 2 GB paused for
 1.3 to 1.6 s, against 0.3 s for a warm one, because the restore overlapped the pause.
 
-## What is left
+## At 10 Gb/s
 
-At 10 Gb/s the wire time is 0.96 s and the evacuation took 2.2 to 2.7 s with the data in memory, and 8.6 s
-on a loaded disk. On one machine, one disk then takes three synced copies and a restore of every byte, and
-its cores also do the encryption of both hops and the proxy. Each transfer opens its own TLS connection, so
-a handoff is a long series of round trips, and its pause grows with the machine's scheduling delay.
+The wire time is 0.96 s, and the evacuation first took 2.0 to 8.6 s. On one machine the link is not the limit. One disk
+writes, syncs and reads back three copies of every byte, 3.6 GB. Sixteen threads that do only that, in files of 20 MB,
+took 2.2 to 3.0 s. That is the roofline here.
+
+Three alternating runs on an otherwise idle 32-core virtual machine with ext4, in seconds. The host withheld CPU time
+during the first run after and the second run before. Scenarios: `umbra scenario generate evacuation --backplane 10Gb/s`,
+with the cell degraded earlier and never failed.
+
+| Case | Wire | One disk | Before (`895f614`) | After (`a477a35`) | Longest pause after |
+| --- | --- | --- | --- | --- | --- |
+| Cold, 60 x 20 MB | 0.96 | 2.2 to 3.0 | 4.75, 6.11, 4.12 | 2.77, 3.06, 2.77 | 0.49 |
+| Warm | 0.96 | | 2.16, over 3, 1.72 | 0.86, 0.48, 0.50 | 0.24 |
+| Cold, one job of 3 GB | 2.40 | 5.4 to 7.4, scaled | over 13, 9.84, 8.58 | 10.62, 7.45, 7.86 | 0.08 |
+
+The cold case is at 78 to 86% of the disk's limit, and misses 1.1 times the wire time. The warm case misses 0.19 s: it
+sends 60 MB, but the source hashes all 1.2 GB, three cells check it, and the targets restore it.
+
+Each change alone, on 16 cores of a machine whose disk others used:
+
+| Change | Case | Without | With | Runs of each |
+| --- | --- | --- | --- | --- |
+| An agent gets all cores for bulk data, not two | Cold, in memory | 3.71 | 2.27 | 1 |
+| A large pre-copy goes in parts | One job of 2 GB, in memory | 5.62, 5.47 | 3.76, 3.82 | 2 |
+| No pre-copy for a small state that the chain holds | Warm | 0.79, 0.88 | 0.58, 0.60 | 2 |
+| Packs are written back while they fill | Cold, 16 moves at once | 3.31 | 3.38 | 1 |
+| The same | Cold, with the next two changes | 3.83 | 3.27 | 1 |
+| Four captures at a time, not 16 | Cold | 3.38 | 3.38 | 1 |
+| Moves admitted up to 600 ms of the link | Cold | 3.38 | 3.27 | 1 |
+| TLS records are batched into one system call | Cold, in memory | 2.15, 2.14 | 2.16, 2.14 | 2 |
+
+Writing chunks in blocks, pooled buffers, the connection pool and no writeback of small source files were measured only
+together: 4.04 to 3.71 s in memory, with two cores an agent.
+
+The last five rows show no gain that one run can establish. The timeline had shown waves of 16 moves that all captured
+and then all sent, so ordering them was expected to gain much; with one saturated disk it cannot. Those changes are for
+cells with disks of their own, and remain unproven. Eight captures at a time raised the pause to 0.90 s.
+
+Two guesses were wrong. The proxy was blamed for 450 to 600 MB/s, but alone it carried its cap of 1,250 MB/s before and
+after, and it was a tenth of the samples in an evacuation. And tmpfs was taken for a machine without a disk limit, but
+its reads and writes were 39% of the agents' samples.
+
+### Parts
+
+The receiver asks for chunks by digest, so a transfer needs a manifest, and a running job changes its files between a
+pass that hashes and one that sends. So the capture commits a version after each sixteenth, with holes for the rest.
+The transfer and the restore already skip what they have, and needed no change. Parts are sent one after another, so
+the link idles while each is synced.
+
+### Not measured
+
+No evacuation has run at 10 Gb/s with a machine for each cell, and the 20 GB move was not repeated. One proxy cannot
+carry a fleet's traffic between machines; `umbra simulator --direct-transfers` exists for that measurement.
+
+At 400 Mb/s, one run each: 24.36 s cold, 1.90 s warm, 48.48 s pinned and 3.19 s pinned and warm, with no pause over 0.08 s.

@@ -88,3 +88,28 @@ agent's peak was 79 MiB, so ten times the state took 28 MiB more.
 
 Two earlier attempts gave nothing. One ran out of time; it created its state with a single reader of
 `/dev/urandom`, which gives 230 MB/s. The other filled the disk; the move retried until there was room, and then committed.
+
+## Small transfers
+
+A result of 300 bytes cost two TLS handshakes and about six round trips on each hop. In an eclipse wave on a slow host,
+1,650 jobs ended within 3 s, and their results took 2.3 to 3.1 s to commit.
+
+| Option | Verdict |
+| --- | --- |
+| Put a small result in the ledger | A second way to store and read outputs, and more memory on every replica for the retention. |
+| Multiplex streams on one connection | A second window under the requests, and a queue that ignores priorities. |
+| Keep a connection after a push, and put a small version in its offer (chosen) | A late heartbeat is harmless, so reuse needs no new message. |
+
+A pool is useless if every object has other holders, so the small objects of a cell all get the same two. An offer
+carries 4 KiB without credit, about what the handshake did. The sync of the store's directory now overlaps those of the files.
+
+| Measure | Before | After | Note |
+| --- | --- | --- | --- |
+| `BenchmarkCheckpoint/64kB`, ms | 19.5, 18.4 | 10.0, 10.1 | All changes |
+| `BenchmarkCheckpoint/20MB`, ms | 72.5, 73.2 | 47.8, 48.1 | All changes |
+| The same two, ms | 19.2, 19.6 and 79.2, 75.9 | 11.9, 12.2 and 56.4, 59.0 | The pool alone |
+| One hop of 1 GiB, MB/s | 1,151, 1,152 | 1,595, 1,314 | All changes |
+| Exit to commit with state, 640 cells, median and 90th percentile, ms | 62, 2,174 | 26, 99 | One run each, on differently loaded CPUs, and the planner changed too |
+| Committed start to running instance, the same runs, ms | 9.7, 33 | 5.6, 14 | |
+
+The small offer, the shared holders and the overlapped sync were not measured alone.
