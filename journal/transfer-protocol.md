@@ -113,3 +113,7 @@ carries 4 KiB without credit, about what the handshake did. The sync of the stor
 | Committed start to running instance, the same runs, ms | 9.7, 33 | 5.6, 14 | |
 
 The small offer, the shared holders and the overlapped sync were not measured alone.
+
+The pool has a cost in the simulator. Each idle connection holds two of the proxy's descriptors for up to 3 minutes,
+which is about four a cell. A run of 6,400 cells exhausted a limit of 20,000. Such a run needs a higher limit or
+`--direct-transfers`.
