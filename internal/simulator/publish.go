@@ -157,10 +157,10 @@ func (s *Simulator) newTelemetry(cellIndex int, forecast []scenario.Step) *umbra
 	// A ramp may have risen since the cell's last sample, which holds until the forecast's own first rise.
 	sensed := cell.limits
 	for i, step := range forecast {
-		if step.Limits.PowerMilliwatts > forecast[max(0, i-1)].Limits.PowerMilliwatts {
+		if step.PowerMilliwatts > forecast[max(0, i-1)].PowerMilliwatts {
 			sensed.PowerMilliwatts = math.MaxInt64
 		}
-		if step.Limits.HeatMilliwatts > forecast[max(0, i-1)].Limits.HeatMilliwatts {
+		if step.HeatMilliwatts > forecast[max(0, i-1)].HeatMilliwatts {
 			sensed.HeatMilliwatts = math.MaxInt64
 		}
 		limits := getLowerLimits(cell.thermal.derate(step.Limits), sensed)
