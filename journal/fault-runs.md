@@ -129,3 +129,33 @@ Two assertions had failed on a starved host, and had been loosened.
 
 With `-faults.long`, the cases run exactly as at first: without the cut, with their fixed ends, and with the limit of 1.5 on real processes. An independent
 review asked for that, and for the default form to check that the degradation, not the cut, caused each move.
+
+## The suite on two cores
+
+| Commit | Time | Result |
+| --- | --- | --- |
+| `6ce1c67` | 7 min 17 s | Passed, with five of the nine short fault runs, one at a time |
+| All nine, two at a time | 9 min 34 s | Two tests failed. The SQLite example's job ended before its last disturbance, and now waits for it. The runner took a server's exit over its full disk for its own error. |
+| `5c11445` | 8 min 52 s, 13 CPU-minutes | Passed |
+
+Two runs at a time keep `internal/runner` at 279 s with nine runs, against 253 s with five. A run takes about two thirds of a core, half of it in the three servers.
+
+## Agents at a low priority
+
+To protect the servers from 640 agent processes, the agents were given a niceness of 15. On a host with a load average of 124, the agents of the small test
+clusters then stood still for seconds, and six runs failed: no move began, healthy cells were fenced, and two runs reported violations of P3. The niceness now applies
+only from 64 processes.
+
+Each of those P3 findings that was printed was an absent job event (an exit, a staged output, a verified copy), not a contradicting one. The agent does not resend events that were in flight on a sensor stream
+that broke, which would explain them. That is not proven: the histories were not kept, nor that of a run without faults at a load average of 640, which had three such findings and two of metered draw.
+Acknowledging the events would settle it, and is not done.
+
+## The last pass before the release
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The 45 handoff runs | `5c11445` | Passed, on 16 idle cores |
+| The 9 short runs on three shards, 8 random runs, and the 6 evacuation cases in their fixed-time form | `f2e137f` or minutes later | Passed, on 16 idle cores. An attempt at a load average of 160 was stopped after one random run broke the deadlines of P2 and P4, with a median latency of 1.2 s, and two evacuation cases were too slow. |
+| The link outage of 10 minutes and the quorum outage, on one shard | `25a56e4` | Passed, on two cores. Their three-shard forms were not repeated. |
+| The 11 mutations of the deterministic packages; the models | `5c11445` | Each mutation was caught; each model holds, and fails without each mechanism |
+| The 5 newer mutations | `891be93` | Each was caught |
