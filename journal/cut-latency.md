@@ -38,7 +38,8 @@ On a quiet 32-core machine, in alternating runs:
 | bfe9f9d | **179, 180, 194** |
 
 The last two rows are a later series than the first two, and we did not isolate what lies between the second and the third. On a contended host a shortened scenario, under a
-profiler, still took 284 ms, against 352 before.
+profiler, still took 284 ms, against 352 before. With the leader killed at the moment of the cut and one platform
+isolated, it took 235 ms in one run, against a target of 2 s.
 
 The concurrent drafts gained less than we expected. Two thirds of `publishTelemetry` runs concurrently, but a
 command has only 2 to 3 ms of such work for its goroutines to wake up for, and the loop also applies, encodes

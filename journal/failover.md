@@ -61,10 +61,13 @@ With all of these, on a quiet 32-core machine, three alternating runs of three c
 On a contended host the longest gap is no longer the failover. It comes 0.3 to 1.1 s later, when 640 agents
 shake hands on the servers' own CPUs and take 11 of 16 cores: 71 to 115 ms in three runs.
 
-## No spurious elections
+## Partitions, and no spurious elections
+
+Five isolations of the leader, with 640 agent processes, gave a longest gap of 718 ms.
 
 With 80 ms round trips on every connection (a delaying proxy in front of each server), 90 s at 400 requests a
-second and 90 s at 5,000 ended in the term in which they began, on a host with a load average of 140.
+second and 90 s at 5,000 ended in the term in which they began, on a host with a load average of 140. A run
+that overloaded the leader at 30,000 requests a second (p99 5.8 s, 190,841 retries) also stayed in its first term.
 
 ## Starvation
 
