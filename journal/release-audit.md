@@ -1,20 +1,25 @@
 # Release audit
 
-The audit was made by a model that wrote none of the product. The built-in checker and its fault runs already
-passed, so the question was what they did not cover.
+The last commit audited is 778d66d.
+
+The audit had two rounds. Each was made by a model that wrote none of the product. The built-in checker and its fault
+runs already passed, so the question was what they did not cover.
 
 ## Method
 
 1. A second harness, [audit/](../audit/README.md), in another language and with no shared code. It sees only what a
-   user sees: the JSON API, the command line, and the outputs of real jobs. Each of its 19 checks has a test that
-   makes it fail.
-2. Reading `consensus`, `shard`, `store`, `checkpoint`, `agent`, `driver`, `sandbox`, the planner's data plane and
-   the server's routing against the contracts of etcd/raft, Pebble, renameio and the kernel.
-3. A short script for each suspicion from that reading, and for each caveat in the docs.
+   user sees: the API, the command line, the simulator's meters, and the outputs of real jobs. Each of its 30 checks has
+   a test that makes it fail. The second round added meters, forecasts, quotas, floods, filtered watches, slot moves,
+   key rotation, jobs' limits, 640 cells on orbits, and gRPC through the Go client.
+2. Reading the code against the contracts of its libraries and the kernel;
+   [library-assumptions.md](library-assumptions.md) has each verdict.
+3. Reading the commits to the ledger, the log, the store, routing, the chunk store and the sandbox as they landed, and every
+   line that was removed from the checkers and the fault runs.
+4. A script or a test for each suspicion.
 
-The harness found two faults by itself (3 and 16 below). The scripts and the reading found the rest. Random faults mostly
-retrace what the simulation has covered. The faults were where two features meet: a restore and retention, a
-checkpoint call and the run-time limit, a sparse file and a move.
+The harness found three faults by itself (3, 16 and 25). Reading found the rest. Random faults mostly retrace what the
+simulation has covered. The faults were where two features meet, or where two documented limits multiply: 10,000 outputs
+a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 
 ## Promises
 
@@ -22,36 +27,60 @@ checkpoint call and the run-time limit, a sparse file and a move.
 | --- | --- | --- |
 | One current decision with a reason; versions without gaps | P1 | `decisions` |
 | An acknowledged task survives a minority's loss, and a full power loss | P1 | `durability` |
-| Reads are linearizable; versions are seen in order | P1, API | `real_time_order`, `listings` |
-| No server contradicts another | P5 | `agreement` |
-| The same request returns the same task; another spec conflicts | API | `idempotency` |
-| A watch resumes on any server without gap or reordering | API | `watches` |
+| Reads are linearizable; versions are seen in order | P1, API | `real_time_order`, `listings`, `operator_writes` |
+| No server contradicts another | P5 | `agreement`, `watcher_agreement` |
+| The same request returns the same task, in any form and after its slot moves; another spec conflicts | API | `idempotency`, `durability` |
+| A watch resumes on any server without gap or reordering | API | `watches`, `selective_watches` |
 | A finished task never changes; a cancellation holds | P1 | `lifecycle` |
 | Nothing above the threshold starts unapproved | API | `approvals` |
-| No commit overcommits a cell or takes the safety share | P2 | `committed_budgets` |
-| Reservations follow a cut within 5 s | P2 | `limit_cuts` |
+| No commit overcommits a cell, now or in its forecast, or takes the safety share | P2 | `committed_budgets` |
+| Reservations follow a cut or a ramp of power or heat within 5 s, also in a flood | P2 | `limit_cuts` |
+| A forecast reaches the ledger before its change | Telemetry | `forecasts` |
+| Metered draw and heat follow within 5 s | P2 | `metered_loads` |
+| A cut stops real programs without any server, and with their agent paused | P2, jobs | `suspensions` |
+| A job runs on its platforms, from its earliest start, within its bounds on power | Scheduling | `grants` |
+| A tenant's quota, and the default one, hold over all shards | Scheduling | `quotas`, for running power |
+| A flood does not take the others' answers, and ends without a trace | Design, API | `overload` |
 | Only the current epoch commits; three copies on two platforms | P3 | `epochs` |
 | A committed output is never lost or changed | P3, jobs | `output_durability` |
 | A job resumes from exactly its acknowledged state; no output repeats or is skipped; inputs arrive intact | P3, jobs | `job_results` |
+| A job over its memory or its state fails, and says why | Jobs | `job_limits` |
 | No deferral or request for approval stands at the deadline | P4 | `deadlines` |
 | A fault costs time, but never fails a healthy job | Jobs, agent | `completion` |
 | Each reservation is released once; usage counts each task once | Scheduling | `accounting` |
+| A revocation and a key's retirement hold on every server; a tenant lists no other's tasks | Security | `access` |
 | Errors have the documented codes | API | `errors` |
-| An empty, corrupt or rolled-back disk recovers without an operator | Replication | `recovery` |
+| An empty, corrupt or rolled-back disk recovers without an operator; every request ID gets an answer again | Replication | `recovery` |
 | `check-restart` and `drain --wait` say when a disk may go | Operations | Faults that wipe a disk as soon as they do |
-| A cut stops real processes without any server; a stalled agent's jobs stop in 3 s | P2, jobs | Script: stopped at once, and after 2.8 s |
-| A restore or a forced recovery fences instances, keeps newer checkpoints and expires cursors | Backup | Script |
-| A quota holds across shards and a failover | Operations | Script: never above 1,000 W of 1,000 W, sampled each second |
-| A CA rotation does not disturb a job | Operations | Script |
-| A checkpoint restores holes, modes, times and odd names | Jobs | Script |
-| Damaged copies of a 100 MB state, or of a result, are not used | Checkpoint store | Script |
-| A full disk on a server or a cell loses nothing | Replication, agent | Script, on a full tmpfs |
-| A job sees no descriptor or file of its agent | Jobs | Script, and reading |
-| Cells keep only what the ledger lists | Checkpoints | Two runs' disks: 27 of 27 cells had exactly their copies, and no temporary file |
+| A restore fences instances and keeps newer checkpoints | Backup | Script: 24 of 24 jobs finished with intact outputs, on two shards whose slots moved before and after the backup |
+| Deduplication holds in a large store | P1 | Script: 1,200,000 requests, each sent twice, through a kill, a wipe, a slot move and a restart of all servers; none lost or repeated |
+| A large state moves intact | Checkpoints | Script: 600 MB, twice, in parts |
+| Throttling changes no signal or exit status | Jobs | Script |
+| A forced recovery; a CA rotation; holes, modes and odd names; damaged copies; full disks; a job's view of its agent; no leftover on cells | Various | Scripts of the first round, not repeated |
 
-## Findings
+## Findings of the second round
 
-The code's authors fixed all but the last, which the final repeat found and the auditor fixed. "Rerun" means that the reproduction was repeated on the fix.
+The code's authors fixed them all. 18 to 20 and 23 were in commits of the same day; the others had passed the first round.
+
+| | Finding | Cause | Fix | Verified |
+| --- | --- | --- | --- | --- |
+| 17 | A job with a Latin-1 name in a dangling link among its outputs ended every session of its agent for good, and stopped the saving of exits. | The name was in an error's text, and protobuf encodes only UTF-8. | d856c70 | Rerun |
+| 18 | After a slot move, 32 of 100 request IDs were `unavailable` for good. | A pointer without a task was not imported to its own owner, which then pointed back. | 23bcae5: an ID's owner never changes. | Rerun; now a check |
+| 19 | Followers with over 16 MiB of unapplied entries panicked when their leader died. | A budget let `Storage.Entries` return nothing, which Raft's campaign does not accept. | 5434def | Its author's test, which panics without the fix |
+| 20 | A retried call could merge two responses, and a task's bytes depended on map order. | Generated codecs neither reset nor sort. | 7bc1958 | Read |
+| 21 | **P2 was violated.** 22 jobs that had each committed 10,000 outputs made their cell's cut a transaction of 72 MB. It never committed, and each leader's replica failed in turn. | Every revision repeated the checkpoint's list of outputs. | dd53a07: a checkpoint lists 64, and reports are batched by size. | Rerun |
+| 22 | A `SubmitTasks` stream hung if its token was revoked before an answer. | The handler stayed in `Recv`. | d41157d | Found and verified by reading |
+| 23 | A request with too many fields was `internal` over gRPC. | grpc-go replaces a codec's error. | 99bd3a4 | Found and verified by reading |
+| 24 | The agent of a cell with 125,000 copies could never reconnect, and the cell stayed ready. | Its schedule was one message of 81 MB. | 650356c | Rerun |
+| 25 | A tenant held 963 W of its 900 W for 1.5 s. | A job that moved without a reservation on its source was not counted. | f4925a0 | The check now counts moves, and passes with the same seed and in every later run. |
+
+Wrong guesses: a maximal spec does not overflow an entry, because a whole spec is limited to 64 KiB. A hedged `DrainCell` on a
+paused server did not take effect after the later `RestoreCell`, in 16 tries. The drafting of cuts on several goroutines showed no
+data race in a run under the race detector.
+
+## Findings of the first round
+
+The code's authors fixed all but the last, which the auditor fixed. "Rerun" means that the reproduction was repeated on the fix.
 
 | | Finding | Cause | Fix | Verified |
 | --- | --- | --- | --- | --- |
@@ -74,11 +103,7 @@ The code's authors fixed all but the last, which the final repeat found and the 
 
 Smaller ones: a stray trace file in the repository, and a systemd unit that claimed the sandbox uses control groups.
 
-No mismatch with etcd/raft's storage contract, or with Pebble's flush and ingestion rules, was found.
-
 ## Changes to fault tests
-
-Every change to the built-in checker, the fault runs and the simulation's checks was read.
 
 | Commit | Change | Judgement |
 | --- | --- | --- |
@@ -90,14 +115,38 @@ Every change to the built-in checker, the fault runs and the simulation's checks
 | 8fee7e5 | Four of the eight fault runs need `-faults.long`, and fewer clusters run at once | The same checks, but the default test run and CI cover less |
 | 1125b91 | After failing on a starved machine, an evacuation may send 4.2 times its state, not 1.5, and three cases no longer wait for their jobs to succeed | **Looser.** A test in virtual time asserts the exact rule for pre-copies. |
 | 1dcc38a | A job's run time may be measured on the ledger's clock | As strict while `ledger_time` holds, and unchanged on one machine |
+| 6c0c215 and before | Replaces 1125b91. With `-faults.long` the six cases are the original ones. By default they wait up to 120 s, require every job to succeed after a move for the evacuation, and check the 1.5 times in virtual time. | As strict. The first replacement was not: it had no time limit anywhere, and a second cause of moves. |
+| 6da8e5b | The test of slow agents exchanged 50 ms for 20 ms | Looser. Once restored, the 50 ms case failed (0.987), and the planner was fixed. |
+| a718c9f | A job that wakes itself must stay stopped, not be killed | Stricter |
+| dd53a07 | `output_mismatch` compares the count and the last 64 outputs | As strict for all that the ledger holds |
+| d2db1fb | A job's run time may be measured by its cell | As strict in what it proves. It followed a failing run with skewed clocks. |
+| 59313c8 | With `--config`, a reservation may precede a limit's rise by 100 ms | Looser by that much, after a failing run with skewed clocks. Cuts and meters are unchanged. |
+| d0fda6e | Every short fault run is in the default suite again | Stricter |
 
-The audit changed one of its own checks. After fix 10, a submission with *another* spec may get the documented
-`failed_precondition`. One with the task's own spec still must not.
+The first round changed one of its own checks. After fix 10, a submission with *another* spec may get the documented
+`failed_precondition`. One with the task's own spec still must not. The second round loosened none after a failure.
 
-## Runs
+## Runs of the second round
 
-Each run has about 25 submissions a second, more than its fleet has power for, with racing retries, cancellations
-and approvals, two watchers, and 15 canary jobs at a time, 9 of them real programs.
+A run has about 30 submissions a second, or 90 on 640 cells, with racing retries, cancellations and approvals, three watchers of
+everything and four with filters, and 15 canary jobs at a time, 9 of them real programs. Early runs had fewer checks.
+
+| Commit | Servers, shards | Faults | Calls | Tasks | Moves | Outputs | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9ded012 | 5, 2 | 36 | 45,699 | 12,227 | 484 | 5,991 | 0 |
+| c1670e4, 640 cells | 3, 2 | 8 | 27,857 | 10,701 | 136 | 2,415 | 0 |
+| d41157d | 3, 1 | 40 | 58,096 | 15,646 | 1,288 | 4,320 | 0 |
+| 0e9560d | 5, 3 | 40 | 51,758 | 13,884 | 446 | 7,263 | 1: finding 25 |
+| f2e5771, race detector | 3, 2 | 8 | 14,344 | 3,877 | 33 | 1,267 | 0, and no race |
+| b1814f6, race detector | 3, 1 | 8 | 12,867 | 3,448 | 64 | 807 | 0, and no race |
+| 778d66d | 3, 1 | 40 | 59,520 | 15,756 | 836 | 4,034 | 0 |
+| 778d66d | 5, 3 | 40 | 53,376 | 14,421 | 457 | 6,740 | 0 |
+
+Three short runs that passed, and a trial of the scripts for separate machines, are omitted.
+
+The runs on separate machines follow.
+
+## Runs of the first round
 
 | Commit | Servers, shards | Faults | Calls | Tasks | Moves | Outputs | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -128,8 +177,13 @@ sends no SIGHUP, and it did not recur once runs had their own session. The sende
 
 ## Open
 
-- A job that is not crash-safe, sets no `UMBRA_CHECKPOINTS`, moves before its first call, and then exits without
-  ever calling cannot be told from an unmodified program. It can succeed without its output. Set `explicit`.
+- An agent that gets no CPU time for over 5 s can break P2. In a scenario run at a load average of 640, one cell's meter kept its
+  last draw for 4.6 s, and the agent granted its old power for 0.4 s when it woke. The guarantees now state the condition. In
+  that run the built-in checker also reported three `stale_commit`; their exit events had been lost with the sensor's stream.
+- Cancelling a hedged or forwarded attempt races with its execution, so an operator's call might take effect a second time,
+  after a later one. It was never observed: `operator_writes` looks for it in every run.
+- A job that is not crash-safe, and whose command, environment and program do not name the job socket, counts as crash-safe.
+  Set `UMBRA_CHECKPOINTS=explicit`.
 - On a shard with two platforms, a silent one delays the other's commits for up to 15 minutes.
 - If at most half of a very small shard's cells are lost, a checkpoint can have two copies.
 - An interrupted submission can tie its request ID to one shard.
@@ -137,13 +191,12 @@ sends no SIGHUP, and it did not recur once runs had their own session. The sende
 - A chunk that a state of over 64 MiB shares with its previous version is verified by the scrub and on each read,
   but not by each checkpoint.
 
-The docs state all but the first.
+## Not exercised
 
-## Not checked
-
-- Metered draw and heat, orbits, forecasts and ramps. Only the built-in checker sees them.
-- Fleets of over 27 cells, states of over 100 MB, overload, and retention over real days.
-- gRPC clients, `SubmitTasks`, the dashboard, and roles and tokens beyond reading the access table. gRPC's own
-  source was not read.
-- The sandbox against a hostile job. It was only read, and used as an ordinary job would.
-- Torn writes below 4 KiB, and file systems that reorder renames.
+- Fleets of over 640 cells, states of over 600 MB, and retention over real days. The flood repeats few request IDs, so it loads
+  the queues, not the store.
+- Slots that move to a shard which was added with its own cells. The audit moves them between existing shards.
+- Quotas other than running power; fair shares and goodput, which are targets, not promises.
+- The cgroup limit, the systemd units, the dashboard, the Python client, and a restore onto other hosts.
+- The sandbox against a hostile job. It was read, and used as an ordinary or a greedy job would.
+- Torn writes below 4 KiB, failing syncs, and file systems that reorder renames.
