@@ -28,7 +28,9 @@ more CPU time. The pass that splits the records is still serial, and takes two t
 | Tasks | Commits | History | Check | Peak memory of the check | Of the whole run |
 | --- | --- | --- | --- | --- | --- |
 | 54,000 | | 36 MB | 8 to 12 s, 22 CPU-seconds | 0.34 to 0.37 GB | |
+| 324,000, with faults | | | About 30 s, on 16 cores | | 1.4 and 1.7 GB for the largest process |
 | 1,890,000 | 7.0 million | 1,068 MB | 155 s, 640 CPU-seconds, on 8 cores | 0.68 GB | 0.80 GB |
+| The same file again, on another machine | | | Under 4 minutes | 0.68 GB | 0.68 GB |
 
 The large check used 1.9 GB of temporary disk. Memory is not constant, only small: 32 bytes a task in the runner, 4 a sample
 in the report, and a block for each partition. What does grow is an outage: each unanswered call is a goroutine, and a run
@@ -44,7 +46,8 @@ Two rules were changed after runs that they failed. Both had compared times from
 - `reserved_over_limit` fired 3,486 times in the large run above, although no publication took over 330 ms. The first findings
   were 7 mW over the scenario's limit and one sample over the simulator's, which is what a ledger a few milliseconds behind
   the simulator gives during a rise. That is an inference: the history was too large to bring back. In a cluster that the run
-  did not start, a reservation may now precede a rise by 100 ms. Cuts and meters get no more time.
+  did not start, a reservation may now precede a rise by 100 ms. Cuts and meters get no more time. A second run of the file
+  then had no finding, on other machines.
 
 ## Decisions that keep it strict
 

@@ -80,6 +80,24 @@ of shards. At 15 servers the others had half of their cores idle, and the busies
 A stream at first gave up a server that had been silent for 400 ms. At saturation that resent the whole backlog to a
 server that had to forward it. It now asks the silent server whether it still leads the shard.
 
+## The full load with the wave
+
+[throughput.md](../docs/throughput.md) has the two valid runs. During the ramps a server's three loops together used a
+third of a core, marking 0.4 and compaction 0.3, and half of the machine was idle. So no stage is near its limit, and we
+have not found what takes the p99 from 25 ms to between 50 and 110 late in the wave.
+
+A third run was spoiled by our launch: some machines started 20 s early, so their agents connected to the previous
+cluster, which had the same keys and was then wiped and created again. Those agents stayed connected and ran nothing; three shards
+ended with 1.5 million live tasks each. Shard 1, with about 330,000 such jobs, answered only every few seconds for 28 s during the
+second ramp, and 289 publications took over 5 s. It was not the shard whose server we destroyed. We have no profile of
+it. Two things deserve work: a leader with very many jobs that never end, and an agent that outlives its cluster.
+
+In four passes, 15 servers gave 344,000 to 371,000 decisions a second, but 3 gave 71,000 to 110,000, rising from pass to pass.
+These machines are slow to touch memory for the first time, which may be why the first passes are low; the ratios of the later ones,
+3.1 and 3.5, are then the truer. Slots weighted by each shard's measured speed should close some of that gap. The first three passes
+stopped each cluster before its check had ended. Two of those histories show 3 acknowledged tasks as lost; each was acknowledged within
+0.2 s of the stop, and the watch never got it.
+
 ## A shard that is down
 
 12 shards; two servers were killed for 20 s, which left three shards without a quorum. Latencies are those of the
@@ -114,7 +132,8 @@ simulator, which carry those events, so we think that they were lost there; the 
 | The leader fences four times later while a tenth of its cells are returning | Otherwise the first cell to return starts an 8 s timer for its platform |
 
 Together: half of the sessions were back 4 s after the cut ended, 96% after 15 s and all after 29 s. They were not
-measured apart. Keeping the old connection through the cut would make a short one free, but does nothing for a long one.
+measured apart. In a second run, with the agents on seven machines instead of eight, 96% took 30 s and 762 cells were
+fenced; the promises held. Keeping the old connection through the cut would make a short one free, but does nothing for a long one.
 
 ## Memory and restart
 
@@ -130,6 +149,26 @@ restarted with an empty disk, and 640 cells were cut by 35%. Every request was a
 tasks found nothing, and each shard ended with a leader of its own. Other work overloaded the machine, so the
 latencies say nothing. An earlier attempt, at a load average above 300, lost its stream from the simulator
 after about 41 s. The checker marked that history incomplete, and reported the missing exits as violations.
+
+Later we played the wave on 6,400 cells for 90 s, with five faults, on 16 cores.
+
+| Run | Result | Cause |
+| --- | --- | --- |
+| On the machine's disk | No leader from 43 s on; 152,787 requests unanswered | Every leader found its disk stalled, at a load average above 1,000. A soak on the same disk stalled in the same minute. We cannot say how much of that load was this run's own. |
+| With data in memory | 2 reservations 6 mW over the limit | A fault in the simulator, now fixed: during a rising ramp, a later forecast step carried a value that the cell had not sensed |
+| The same run | 1,486 jobs with state never committed their result | Transfers all pass through the simulator's one proxy. Dials timed out, and some processes ran out of their 20,000 file descriptors. Not fixed. |
+| With that fix, and 2% of the tasks with state instead of 10% | No violation | |
+
+## Soaks
+
+| Run | Memory of a server | Disk |
+| --- | --- | --- |
+| Before live tasks were encoded: 2 shards, 1,500 a second, 30 minutes | 261 to 318 MiB from minute 3 on | Grew to 2.6 GB for all three servers. The six feeds may take 3 GB, and pointers stay a week |
+| After: one shard, 2,500 a second, 30 minutes, on an overloaded machine | 250 to 310 MiB for 11 minutes. The disk then stalled for 74 s, and the leader peaked at 1.4 GB. In the last 4 minutes it grew from 398 to 710 MiB | 1.2 to 1.7 GB from minute 9 on |
+
+The second left 284,787 requests unanswered. Its late growth looks like the kernel refilling freed huge pages after a burst, which
+[shard-speed.md](shard-speed.md) describes and which has been fixed since, but we did not confirm that. The 14 minutes in
+[throughput.md](../docs/throughput.md#soak) had no burst.
 
 ## What breaks first at 1,000 times
 

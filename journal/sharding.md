@@ -24,6 +24,7 @@ were side by side on a shared machine, once each. The planner changed between th
 | 11 | First | 0.9077 | 0.9038 | 0.9019 |
 | 12 | Second | 0.9481 | 0.9450 | 0.9460 |
 | 13, with state and a leader crash | Second | 0.9350 | 0.9303 | Not run |
+| 41, with state, after the planner's next changes | Second | 0.951 | 0.946 | Not run |
 
 Eight shards cost 0.3 to 0.5 points. We had expected overflow to be what closes that gap, and it makes no
 measurable difference here: 400 hashed requests a second load equal shards equally. It stays for unequal
@@ -54,6 +55,9 @@ The first version skipped a pointer whose owner was the new home, as useless. An
 whose task had never been decided: the new home was free to forward the retry back to the old one, and 32 of 100
 such IDs then failed for good. Now the owner of an ID never changes. The new home gets a pointer to itself, and a
 submission that has followed a pointer passes over any pointer at the owner.
+
+The copy is deliberately slow: one page of 250 IDs at a time, from one old home after another. Moving 187 slots of a cluster with about
+7 million IDs left the p99 at 33 to 42 ms, and had not ended when we stopped it after 90 s.
 
 ## Quotas
 
