@@ -167,7 +167,7 @@ Later we played the wave on 6,400 cells for 90 s, with five faults, on 16 cores.
 | After: one shard, 2,500 a second, 30 minutes, on an overloaded machine | 250 to 310 MiB for 11 minutes. The disk then stalled for 74 s, and the leader peaked at 1.4 GB. In the last 4 minutes it grew from 398 to 710 MiB | 1.2 to 1.7 GB from minute 9 on |
 
 The second left 284,787 requests unanswered. Its late growth looks like the kernel refilling freed huge pages after a burst, which
-[shard-speed.md](shard-speed.md) describes and which has been fixed since, but we did not confirm that. The 14 minutes in
+[shard-loop.md](shard-loop.md) describes and which has been fixed since, but we did not confirm that. The 14 minutes in
 [throughput.md](../docs/throughput.md#soak) had no burst.
 
 ## What breaks first at 1,000 times
