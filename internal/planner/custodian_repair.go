@@ -204,9 +204,12 @@ func (c *custodian) yieldsToMoves(object *ledgerpb.Object) bool {
 // addMissingReplicas designates cells until the active replicas would make a version durable.
 func (c *custodian) addMissingReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
 	holders := listActiveReplicas(object, ownCell)
-	for !c.state.AreSufficientHolders(holders, ownCell) && len(holders) <= ledger.RequiredCopies {
+	for !c.state.AreSufficientHolders(holders, ownCell) {
 		cell := c.chooseHolder(now, object, task, holders)
-		if cell == nil {
+		// Beyond the required number of copies, only another platform helps.
+		if cell == nil || len(holders) >= ledger.RequiredCopies && slices.ContainsFunc(holders, func(name string) bool {
+			return c.state.Cell(name).Record.Platform == cell.Record.Platform
+		}) {
 			return
 		}
 		c.designate(object, cell.Record)
