@@ -26,3 +26,13 @@ Under a load average of 400, two evacuation cases failed: jobs finished before t
 their state sent 1.6 times its size against a limit of 1.5. The default cases now use jobs that outlast the run and
 the structural bound of 4.2, which is looser, as the audit noted. `TestLongEvacuatedJobsFinish` keeps the three cases with their
 original durations and limits. [The default cases are strict again since](fault-runs.md#the-evacuation-tests-strict-again), and that test is gone.
+
+## The second series
+
+After [the margins](margins.md) followed observed delays, three fresh seeds gave 0.951, 0.951 and 0.952 against the baseline's
+0.911, 0.907 and 0.913, within 0.002 of virtual time. This host was nearly idle (9 to 20 s of waiting for CPUs a run), so the series
+does not repeat the first one's conditions; the runs on 8 and 16 cores in margins.md come closer.
+
+Two short measurements did not carry over to full runs on a busier machine. The cut took 237 to 283 ms, where a shortened scenario
+had taken 179 to 194. And 45,000 streamed requests a second had a p99 of 23 to 102 ms over 60 s, where runs of 6 s had 12. In those runs
+overloaded platforms collect waiters; a profile of another long run put visits to their cells at 27% of the loop, and that is not fixed.
