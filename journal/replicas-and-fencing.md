@@ -67,3 +67,13 @@ when it is needed. The jobs run on meanwhile, and their exits are credited with 
 A checkpoint listed all its new outputs, up to 3.3 MB, and every later revision of the task repeated the list. A cut
 of a cell with 22 such jobs made a transaction of 72 MB, which no leader could propose. The result tree's digest
 already commits every output, so the record now lists the last 64. Job events still carry all, for the checker.
+
+## Replicas that were all on one platform
+
+The audit ran on separate machines at `1b4c312`. Three servers with one shard, and five with two, passed its 30 checks. On 640 cells and
+four shards, six jobs with data never finished: they were accepted in the second in which all agents returned from a power loss. Only one
+platform was connected then, so each got four replicas there, and repair stopped at four. No checkpoint or result could reach two platforms.
+
+Repair now designates a further replica whenever it adds a platform (`8cccaca`), and
+`TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater` fails without that. No audit of the fix is recorded yet. The same run had one metered
+excess on a cell that was cut off from its sensor, which is open.
