@@ -1,6 +1,8 @@
 # Release audit
 
-The last commit audited is 778d66d.
+The last run audited the code of 8cccaca, on 12 machines with real power loss. All 30 checks passed in three configurations.
+It was short: 135 s. The longer run before it, on 1b4c312, found fault 26, which 8cccaca fixes, and one
+metered excess on a cell without its sensor, which is [open](#open).
 
 The audit had two rounds. Each was made by a model that wrote none of the product. The built-in checker and its fault
 runs already passed, so the question was what they did not cover.
@@ -17,7 +19,7 @@ runs already passed, so the question was what they did not cover.
    line that was removed from the checkers and the fault runs.
 4. A script or a test for each suspicion.
 
-The harness found three faults by itself (3, 16 and 25). Reading found the rest. Random faults mostly retrace what the
+The harness found four faults by itself (3, 16, 25 and 26). Reading found the rest. Random faults mostly retrace what the
 simulation has covered. The faults were where two features meet, or where two documented limits multiply: 10,000 outputs
 a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 
@@ -60,7 +62,7 @@ a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 
 ## Findings of the second round
 
-The code's authors fixed them all. 18 to 20 and 23 were in commits of the same day; the others had passed the first round.
+The code's authors fixed 17 to 25. The auditor proposed the fix of 26, so its check is not independent. 18 to 20 and 23 were in commits of the same day; the others had passed the first round.
 
 | | Finding | Cause | Fix | Verified |
 | --- | --- | --- | --- | --- |
@@ -73,6 +75,7 @@ The code's authors fixed them all. 18 to 20 and 23 were in commits of the same d
 | 23 | A request with too many fields was `internal` over gRPC. | grpc-go replaces a codec's error. | 99bd3a4 | Found and verified by reading |
 | 24 | The agent of a cell with 125,000 copies could never reconnect, and the cell stayed ready. | Its schedule was one message of 81 MB. | 650356c | Rerun |
 | 25 | A tenant held 963 W of its 900 W for 1.5 s. | A job that moved without a reservation on its source was not counted. | f4925a0 | The check now counts moves, and passes with the same seed and in every later run. |
+| 26 | Six healthy jobs with data could never commit, and failed 10 minutes after their deadline. | They were accepted when only one platform had reconnected after a power loss. Each got four replicas there, and repair never added a fifth. | 8cccaca: repair adds a replica that adds a platform. | A test that fails without the fix, and the final run |
 
 Wrong guesses: a maximal spec does not overflow an entry, because a whole spec is limited to 64 KiB. A hedged `DrainCell` on a
 paused server did not take effect after the later `RestoreCell`, in 16 tries. The drafting of cuts on several goroutines showed no
@@ -128,7 +131,7 @@ The first round changed one of its own checks. After fix 10, a submission with *
 
 ## Runs of the second round
 
-A run has about 30 submissions a second, or 90 on 640 cells, with racing retries, cancellations and approvals, three watchers of
+A run has about 30 submissions a second, or about 75 on 640 cells, with racing retries, cancellations and approvals, three watchers of
 everything and four with filters, and 15 canary jobs at a time, 9 of them real programs. Early runs had fewer checks.
 
 | Commit | Servers, shards | Faults | Calls | Tasks | Moves | Outputs | Violations |
@@ -144,7 +147,27 @@ everything and four with filters, and 15 canary jobs at a time, 9 of them real p
 
 Three short runs that passed, and a trial of the scripts for separate machines, are omitted.
 
-The runs on separate machines follow.
+### On separate machines
+
+Three Umbra clusters ran at once on 12 machines: five for servers, six for platforms and one for the clients. Drains, degraded cells,
+floods, ramps, forecasts and slot moves ran between the faults.
+
+- **1b4c312, 300 s.** Power loss of one, two and all servers, of one and all platforms, and of everything. Two-way and one-way partitions of
+  servers, a partitioned platform, a clock one hour ahead, a wiped server, a wiped platform, and a disk at 20 IOPS.
+- **8cccaca, 135 s.** It was built as 1b4c312 with the fix, before that landed. Power loss of one server, of everything, and twice of all
+  platforms, once with one machine returning 2 s early to provoke fault 26. Two-way and one-way partitions of servers, a wiped server and a wiped platform.
+
+| Commit | Servers, shards | Calls | Tasks | Moves | Outputs | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1b4c312 | 3, 1 | 44,948 | 12,177 | 765 | 2,697 | 0 |
+| 1b4c312 | 5, 2 | 44,870 | 12,180 | 458 | 4,899 | 0 |
+| 1b4c312, 640 cells | 5, 4 | 94,286 | 37,160 | 1,652 | 6,571 | 13: finding 26 (6 `completion`, 6 `accounting`), and 1 `metered_loads` |
+| 8cccaca | 3, 1 | 19,829 | 5,403 | 551 | 1,171 | 0 |
+| 8cccaca | 5, 2 | 19,871 | 5,524 | 380 | 1,882 | 0 |
+| 8cccaca, 640 cells | 5, 4 | 42,660 | 16,936 | 750 | 2,660 | 0 |
+
+In the first run on 640 cells, nine deferrals passed their deadline during recorded outages, which P4 allows.
+
 
 ## Runs of the first round
 
@@ -177,6 +200,8 @@ sends no SIGHUP, and it did not recur once runs had their own session. The sende
 
 ## Open
 
+- A cell without its sensor can break P2 for real draw. One was cut off from it for 18 s, during a cut to 1,000 W. It fell back to half
+  its last budget, as documented, and metered 1,050 W when it reattached. The final run did not repeat that partition.
 - An agent that gets no CPU time for over 5 s can break P2. In a scenario run at a load average of 640, one cell's meter kept its
   last draw for 4.6 s, and the agent granted its old power for 0.4 s when it woke. The guarantees now state the condition. In
   that run the built-in checker also reported three `stale_commit`; their exit events had been lost with the sensor's stream.
@@ -193,6 +218,9 @@ sends no SIGHUP, and it did not recur once runs had their own session. The sende
 
 ## Not exercised
 
+- On 8cccaca: the local runs of 40 faults, last made on 778d66d; the loss of two servers, the partitioned platform, the clock jump and the slow disk,
+  last run on 1b4c312.
+- The benchmarks. The audit repeated no performance figure.
 - Fleets of over 640 cells, states of over 600 MB, and retention over real days. The flood repeats few request IDs, so it loads
   the queues, not the store.
 - Slots that move to a shard which was added with its own cells. The audit moves them between existing shards.
