@@ -75,5 +75,5 @@ four shards, six jobs with data never finished: they were accepted in the second
 platform was connected then, so each got four replicas there, and repair stopped at four. No checkpoint or result could reach two platforms.
 
 Repair now designates a further replica whenever it adds a platform (`8cccaca`), and
-`TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater` fails without that. No audit of the fix is recorded yet. The same run had one metered
+`TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater` fails without that. A shorter [audit](release-audit.md) of the fix passed. The first run had one metered
 excess on a cell that was cut off from its sensor, which is open.
