@@ -5,7 +5,10 @@ package hardware
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,6 +17,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
+
+// ReadingValidity is for how long an agent runs jobs after it has sent a SenseRequest
+// that is then confirmed. It leaves one second of the five in which draw must follow a limit.
+const ReadingValidity = 4 * time.Second
 
 // Node is a hardware node. While it is open, it renews its certificate and follows the cluster's servers.
 type Node struct {
@@ -55,4 +62,28 @@ func ListCallerCells(ctx context.Context) ([]string, error) {
 		return nil, status.Error(codes.Unauthenticated, "the call requires an agent's certificate")
 	}
 	return agent.Cells, nil
+}
+
+// ReceiveRequests lets a Sense handler select on its stream. After the last
+// request, ended delivers the stream's error, or nil if the agent closed it.
+func ReceiveRequests(stream umbrav1.HardwareService_SenseServer) (requests <-chan *umbrav1.SenseRequest, ended <-chan error) {
+	received, result := make(chan *umbrav1.SenseRequest), make(chan error, 1)
+	go func() { result <- forwardRequests(stream, received) }()
+	return received, result
+}
+
+func forwardRequests(stream umbrav1.HardwareService_SenseServer, requests chan<- *umbrav1.SenseRequest) error {
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		select {
+		case requests <- request:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
 }

@@ -41,41 +41,45 @@ type sensor struct {
 	latest *latestTelemetry
 }
 
-// Sense sends an agent the readings of the cells in its certificate. It ends
-// the stream when they expire, which makes the agent fall back to a lower limit.
+// Sense sends an agent the readings of the cells in its certificate, after each
+// request and each change. It ends the stream when they expire, and the agent suspends its jobs.
 func (s *sensor) Sense(stream umbrav1.HardwareService_SenseServer) error {
 	cells, err := hardware.ListCallerCells(stream.Context())
 	if err != nil {
 		return err
 	}
-	// Real hardware meters itself, so the agent's draw and job events are discarded.
-	go func() {
-		for err := error(nil); err == nil; {
-			_, err = stream.Recv()
-		}
-	}()
-	for {
-		request, replaced := s.latest.load()
-		remaining := time.Until(request.GetValidUntil().AsTime())
-		if remaining <= 0 {
+	requests, ended := hardware.ReceiveRequests(stream)
+	for confirmedNumber := uint64(0); ; {
+		telemetry, replaced := s.latest.load()
+		if time.Until(telemetry.GetValidUntil().AsTime()) <= 0 {
 			return status.Error(codes.Unavailable, "the hardware's telemetry is missing or has expired")
 		}
-		response := &umbrav1.SenseResponse{} // Without a backplane address, cells dial each other directly.
-		for _, cell := range request.Cells {
-			if _, isOwn := slices.BinarySearch(cells, cell.Cell); isOwn {
-				response.Readings = append(response.Readings, newReading(cell))
-			}
-		}
-		if err := stream.Send(response); err != nil {
+		// Without a backplane address, cells dial each other directly.
+		if err := stream.Send(&umbrav1.SenseResponse{Readings: listReadings(telemetry, cells), ConfirmedNumber: confirmedNumber}); err != nil {
 			return err
 		}
 		select {
+		case request := <-requests: // Real hardware meters itself, so the draw and the job events are discarded.
+			confirmedNumber = request.Number
 		case <-replaced:
-		case <-time.After(remaining):
-		case <-stream.Context().Done():
-			return nil
+		case err := <-ended:
+			return err
 		}
 	}
+}
+
+// listReadings returns a reading for each of the sorted cells. One that telemetry omits has limits of zero.
+func listReadings(telemetry *umbrav1.PublishTelemetryRequest, cells []string) []*umbrav1.CellReading {
+	readings := make([]*umbrav1.CellReading, len(cells))
+	for index, name := range cells {
+		readings[index] = &umbrav1.CellReading{Cell: name}
+	}
+	for _, cell := range telemetry.Cells {
+		if index, isOwn := slices.BinarySearch(cells, cell.Cell); isOwn {
+			readings[index] = newReading(cell)
+		}
+	}
+	return readings
 }
 
 func newReading(cell *umbrav1.CellTelemetry) *umbrav1.CellReading {

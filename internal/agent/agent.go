@@ -73,6 +73,7 @@ type agent struct {
 	cellsByName map[string]*cell
 	exits       *exitLog
 	sensor      *sensor
+	lease       readingLease
 	metrics     *metrics
 	timers      timerQueue
 	threads     *threadGovernor
@@ -101,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	a.sensor, a.timers.changed, a.threads = newSensor(a), newSignal(), newThreadGovernor(len(identity.Cells))
+	a.lease.agent = a
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
 	}
@@ -110,6 +112,7 @@ func Run(ctx context.Context, config Config) error {
 	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable)
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
+	a.goroutines.Go(a.lease.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
 	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Injector.DialContext) })

@@ -35,9 +35,12 @@ type cell struct {
 	timerAt    int64
 	timerIndex int
 
-	mutex      sync.Mutex
-	core       *core.Cell
-	isClosed   bool
+	mutex    sync.Mutex
+	core     *core.Cell
+	isClosed bool
+	// reading is the last one sensed. Its limits count only while hasLease is set.
+	reading    core.Reading
+	hasLease   bool
 	draw       core.Draw
 	isYielding bool
 	cancels    map[*core.Operation]context.CancelFunc
@@ -74,14 +77,30 @@ func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jo
 func (c *cell) update(input func(now int64)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	now := c.agent.getTime()
+	now := c.readClock()
 	input(now)
-	if !c.isClosed {
-		c.advance(now)
+	c.advance(now)
+}
+
+// readClock returns the time for an input to the core, after applying any expiry of the lease before it.
+func (c *cell) readClock() int64 {
+	now, hadLease := c.agent.getTime(), c.hasLease
+	expiresAt := c.agent.lease.expiresAt.Load()
+	if c.hasLease = now < expiresAt; hadLease && !c.hasLease {
+		c.advance(expiresAt) // The sandboxes stopped then, even if this process was stalled.
 	}
+	return now
 }
 
 func (c *cell) advance(now int64) {
+	if c.isClosed {
+		return
+	}
+	reading := c.reading
+	if !c.hasLease {
+		reading.Power, reading.Heat = 0, 0
+	}
+	c.core.SetReading(reading)
 	if c.session != nil {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
@@ -135,7 +154,7 @@ func (c *cell) close() {
 }
 
 func (c *cell) setReading(reading core.Reading) {
-	c.update(func(int64) { c.core.SetReading(reading) })
+	c.update(func(int64) { c.reading = reading })
 }
 
 func (c *cell) StartOperation(operation *core.Operation) {

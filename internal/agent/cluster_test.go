@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +19,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
 func mustSucceed(t *testing.T, err error) {
@@ -83,4 +86,51 @@ func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
 		mustSucceed(t, err)
 		return strings.Contains(string(text), `umbra_agent_operation_duration_seconds_count{operation="fetch",status="ok"}`)
 	})
+}
+
+func TestProgramsStopWithoutSensorAndResumeOnlyWithIt(t *testing.T) {
+	if _, err := exec.New(exec.Config{}); err != nil {
+		t.Skip(err)
+	}
+	cluster := clustertest.Start(t, devcluster.NewShape(2, 1))
+	platforms := [...]string{"p0", "p1"}
+	for _, platform := range platforms {
+		_, err := cluster.Tenant.Submit(t.Context(), platform, &umbrav1.TaskSpec{
+			PowerWatts: 10, Duration: durationpb.New(10 * time.Minute), Deadline: timestamppb.New(time.Now().Add(time.Hour)), Platforms: []string{platform},
+			Driver: &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", "while sleep 0.01; do echo >> steps.$UMBRA_EPOCH; done"}}},
+		})
+		mustSucceed(t, err)
+	}
+	countSteps := func() (stepCounts [len(platforms)]int) {
+		for index, platform := range platforms {
+			paths, _ := filepath.Glob(filepath.Join(cluster.FindProcess(platform+"-c0").DataDirectory, "cells/*/jobs/*/state/steps.1"))
+			for _, path := range paths {
+				content, _ := os.ReadFile(path)
+				stepCounts[index] = len(content)
+			}
+		}
+		return stepCounts
+	}
+	waitForSteps := func(previous [len(platforms)]int) {
+		clustertest.WaitUntil(t, "the first instance of each job runs", func() bool {
+			stepCounts := countSteps()
+			return stepCounts[0] > previous[0] && stepCounts[1] > previous[1]
+		})
+	}
+	waitForSteps(countSteps())
+
+	simulator, pausedAgent := cluster.FindProcess("simulator"), cluster.FindProcess("p1-c0")
+	pausedAgent.SendSignal(syscall.SIGSTOP)
+	simulator.SendSignal(syscall.SIGSTOP)
+	time.Sleep(history.GracePeriod)
+	expected := countSteps()
+	pausedAgent.SendSignal(syscall.SIGCONT)
+	time.Sleep(time.Second)
+	actual := countSteps()
+	simulator.SendSignal(syscall.SIGCONT)
+
+	if actual != expected {
+		t.Errorf("step counts under the running and the paused agent = %v, expected them to stay at %v", actual, expected)
+	}
+	waitForSteps(actual)
 }

@@ -2,7 +2,9 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,9 +17,8 @@ import (
 )
 
 const (
-	// After sensorTimeout without a sensor, the cells assume fallbackPercent of their last readings.
-	sensorTimeout   = 3 * time.Second
-	fallbackPercent = 50
+	// heartbeatInterval is the time between the requests of a process that has nothing to send.
+	heartbeatInterval = time.Second
 	// maxQueuedEvents bounds the job events that wait for the sensor. Later ones are dropped.
 	maxQueuedEvents = 1 << 19
 )
@@ -28,18 +29,24 @@ const (
 type sensor struct {
 	agent  *agent
 	queued signal
-	// readings holds each cell's last reading. Only run uses it.
-	readings map[*cell]core.Reading
+	// requestNumber is that of the last request on the current stream.
+	requestNumber atomic.Uint64
 
-	mutex            sync.Mutex
-	backplaneAddress string
-	backplaneKey     []byte
-	changedCells     []*cell
-	events           []*umbrav1.JobEvent
+	mutex             sync.Mutex
+	backplaneAddress  string
+	backplaneKey      []byte
+	changedCells      []*cell
+	events            []*umbrav1.JobEvent
+	droppedEventCount int
+
+	// Only the sender of the current stream uses the rest. unconfirmedEvents are
+	// those of the last request, and confirmedEventCount events precede them.
+	unconfirmedEvents   []*umbrav1.JobEvent
+	confirmedEventCount uint64
 }
 
 func newSensor(a *agent) *sensor {
-	return &sensor{agent: a, queued: newSignal(), readings: map[*cell]core.Reading{}}
+	return &sensor{agent: a, queued: newSignal()}
 }
 
 func (s *sensor) getBackplane() (address string, key []byte) {
@@ -71,25 +78,19 @@ func (s *sensor) queueEvent(event *umbrav1.JobEvent) {
 	if len(s.events) < maxQueuedEvents {
 		s.events = append(s.events, event)
 		s.queued.notify()
+	} else {
+		s.droppedEventCount++
 	}
 }
 
 func (s *sensor) run() {
 	a := s.agent
-	var lostAt time.Time
 	for failureCount := 0; ; failureCount++ {
 		wasAttached, err := s.runStream()
 		if wasAttached {
-			failureCount, lostAt = 0, time.Now()
+			failureCount = 0
 		}
 		a.logConnectionFailure(failureCount, "sensor stream ended", err)
-		if time.Since(lostAt) > sensorTimeout {
-			for c, reading := range s.readings {
-				reading.Power, reading.Heat = reading.Power*fallbackPercent/100, reading.Heat*fallbackPercent/100
-				c.setReading(reading)
-			}
-			clear(s.readings)
-		}
 		if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
 			return
 		}
@@ -104,16 +105,22 @@ func (s *sensor) runStream() (wasAttached bool, err error) {
 		return false, err
 	}
 	defer connection.Close()
+	return s.serveStream(umbrav1.NewHardwareServiceClient(connection))
+}
+
+func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached bool, err error) {
 	var sender sync.WaitGroup
 	defer sender.Wait()
-	ctx, cancel := context.WithCancel(a.ctx)
+	ctx, cancel := context.WithCancel(s.agent.ctx)
 	defer cancel()
-	stream, err := umbrav1.NewHardwareServiceClient(connection).Sense(ctx)
+	stream, err := service.Sense(ctx)
 	if err != nil {
 		return false, err
 	}
-	sender.Go(func() { s.sendRequests(ctx, stream) })
-	for ; ; wasAttached = true {
+	confirmed := newSignal()
+	s.requestNumber.Store(0)
+	sender.Go(func() { s.sendRequests(ctx, stream, confirmed) })
+	for confirmedNumber := uint64(0); ; wasAttached = true {
 		response, err := stream.Recv()
 		if err != nil {
 			return wasAttached, err
@@ -126,45 +133,81 @@ func (s *sensor) runStream() (wasAttached bool, err error) {
 		for _, reading := range response.Readings {
 			s.applyReading(reading)
 		}
+		if number := response.ConfirmedNumber; number > s.requestNumber.Load() {
+			return true, fmt.Errorf("confirmed_number=%d, but the last request has number=%d", number, s.requestNumber.Load())
+		} else if number > confirmedNumber {
+			confirmedNumber = number
+			confirmed.notify()
+		}
 	}
 }
 
 func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
-		s.readings[c] = core.Reading{
+		c.setReading(core.Reading{
 			Power:    max(0, sensed.PowerLimitMilliwatts-sensed.SafetyPowerMilliwatts),
 			Heat:     max(0, sensed.HeatLimitMilliwatts-sensed.SafetyHeatMilliwatts),
 			LinkRate: sensed.BackplaneBitsPerSecond / 8, TransferHeat: sensed.TransferHeatMilliwatts,
-		}
-		c.setReading(s.readings[c])
+		})
 	}
 }
 
-// sendRequests runs until the stream fails, which its receiver also observes.
-func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareService_SenseClient) {
-	request := &umbrav1.SenseRequest{}
-	s.mutex.Lock()
-	for _, c := range s.agent.cells {
-		request.Attachments = append(request.Attachments, &umbrav1.CellAttachment{Cell: c.name, TransferAddress: s.agent.TransferAddress})
-		s.markDrawPending(c)
-	}
-	s.mutex.Unlock()
-	s.queued.notify()
-	for stream.Send(request) == nil {
+// sendRequests runs until the stream fails, which its receiver also observes. One
+// request is in flight at a time, so a backlog of events cannot delay a confirmation.
+func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareService_SenseClient, confirmed signal) {
+	a := s.agent
+	heartbeat := time.NewTimer(heartbeatInterval)
+	defer heartbeat.Stop()
+	for attachments := s.attachCells(); ; attachments = nil {
+		a.lease.enforceExpiry() // After a stall of the process, the queued draws are out of date.
+		request, sentAt := s.takeRequest(), a.getTime()
+		if request.Attachments = attachments; stream.Send(request) != nil {
+			return
+		}
+		heartbeat.Reset(heartbeatInterval)
+		select {
+		case <-confirmed:
+		case <-ctx.Done():
+			return
+		}
+		s.unconfirmedEvents, s.confirmedEventCount = nil, s.confirmedEventCount+uint64(len(request.JobEvents))
+		a.lease.renew(sentAt)
 		delayNextBatch(len(request.JobEvents), maxSensorBatchDelay)
 		select {
 		case <-s.queued:
-			request = s.takeRequest()
+		case <-heartbeat.C:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
+// attachCells queues the draw of every cell, and returns the attachments of a new stream.
+func (s *sensor) attachCells() (attachments []*umbrav1.CellAttachment) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range s.agent.cells {
+		attachments = append(attachments, &umbrav1.CellAttachment{Cell: c.name, TransferAddress: s.agent.TransferAddress})
+		s.markDrawPending(c)
+	}
+	return attachments
+}
+
 func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request := &umbrav1.SenseRequest{JobEvents: takeBatch(&s.events, (*umbrav1.JobEvent).SizeVT, s.queued)}
+	if len(s.unconfirmedEvents) == 0 {
+		s.unconfirmedEvents = takeBatch(&s.events, (*umbrav1.JobEvent).SizeVT, s.queued)
+	} else {
+		s.queued.notify()
+	}
+	if s.droppedEventCount > 0 {
+		s.agent.Logger.Warn("the queue of job events overflowed", "dropped_event_count", s.droppedEventCount)
+		s.droppedEventCount = 0
+	}
+	request := &umbrav1.SenseRequest{
+		Number: s.requestNumber.Add(1), BootId: s.agent.record.BootId, JobEvents: s.unconfirmedEvents, JobEventOffset: s.confirmedEventCount,
+	}
 	for _, c := range takeBatch(&s.changedCells, nil, s.queued) {
 		c.isDrawPending = false
 		request.Draws = append(request.Draws,

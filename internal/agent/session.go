@@ -288,7 +288,7 @@ func (c *cell) applyResult(result *agentpb.ReportResult) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if now := c.agent.getTime(); apply(now, result.Number) && !c.isClosed {
+	if now := c.readClock(); apply(now, result.Number) {
 		c.advance(now)
 	}
 }

@@ -75,15 +75,20 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 	defer cancel()
 	var grant uint64
 	var byteCount int64
+	var lacksLease bool
 	err := c.waitUntil(ctx, func() bool {
 		byteCount = c.core.GetDataBytes(id)
-		if access.Write {
+		if lacksLease = access.Write && !c.hasLease; lacksLease {
+			return false
+		} else if access.Write {
 			grant = c.core.BeginPush(id, peerCell)
 			return grant != 0
 		}
 		return c.core.MayRead(id, peerCell)
 	})
-	if err != nil {
+	if lacksLease {
+		return checkpoint.Permit{}, fmt.Errorf("cell %s has no current reading, and so no heat to receive with", c.name)
+	} else if err != nil {
 		return checkpoint.Permit{}, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
 	}
 	endWork := c.agent.threads.beginWork(byteCount)

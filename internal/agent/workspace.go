@@ -284,6 +284,9 @@ func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 	return err
 }
 
+// GetLeaseExpiry implements driver.Host.
+func (w *workspace) GetLeaseExpiry() time.Time { return w.cell.agent.lease.getExpiryTime() }
+
 // NotifyExit implements driver.Host.
 func (w *workspace) NotifyExit(exit driver.Exit) {
 	c := w.cell

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -64,6 +65,9 @@ type Host interface {
 	// call began is acknowledged, and with it every output staged before the
 	// call. It returns an error if the instance is stopped first.
 	RequestCheckpoint(ctx context.Context) error
+	// GetLeaseExpiry returns the time from which no process of the job may run,
+	// even if the agent has stalled. A later call may extend it. It does not block.
+	GetLeaseExpiry() time.Time
 	// NotifyExit reports that the job has ended by itself. The driver calls it
 	// at most once, after the last process is gone and the final outputs are
 	// staged. It does not block.

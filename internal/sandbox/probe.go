@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 )
 
 const probeLimitBytes = 64 << 20
@@ -23,6 +24,7 @@ func Probe(allowNetwork bool) error {
 	trial, err := Start(context.Background(), Spec{
 		Command: []string{"/bin/sh", "-c", "echo; exec /bin/sleep 60"}, StateDirectory: directory,
 		StorageBytes: probeLimitBytes, MemoryBytes: probeLimitBytes, AllowNetwork: allowNetwork,
+		GetLeaseExpiry: func() time.Time { return time.Now().Add(time.Minute) },
 	}, outputWriter, os.Stderr)
 	outputWriter.Close()
 	if err != nil {

@@ -1,6 +1,10 @@
 package sandbox
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // The paths that a command sees.
 const (
@@ -16,9 +20,7 @@ const (
 	// controlDescriptor is the supervisor's end of the control socket.
 	controlDescriptor = 3
 
-	// The supervisor suspends the job when it has had no order for leaseTimeout: an
-	// agent that has stalled can neither enforce a limit nor stop a fenced job.
-	leaseTimeout         = 3 * time.Second
+	// leaseRenewalInterval is how often the supervisor is told Spec.GetLeaseExpiry.
 	leaseRenewalInterval = 500 * time.Millisecond
 
 	// The command runs as jobID. On the host it is the caller, or nobodyID if the
@@ -45,6 +47,9 @@ type Spec struct {
 	MemoryBytes int64
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.
 	AllowNetwork bool
+	// GetLeaseExpiry returns the time at which the supervisor suspends the job by itself:
+	// a caller that has stalled can neither enforce a limit nor stop a fenced job.
+	GetLeaseExpiry func() time.Time `json:"-"`
 }
 
 // setup is Spec with what the supervisor cannot determine by itself.
@@ -59,8 +64,19 @@ type setup struct {
 type order struct {
 	// Share is the fraction of the time that the job may run.
 	Share float64
+	// ExpiresAt is the value of readMonotonicClock from which Share is void. It is
+	// absolute, so that an order gains nothing from waiting in the socket.
+	ExpiresAt time.Duration
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64
+}
+
+// readMonotonicClock returns a time that the supervisor shares with its caller,
+// since a sandbox has no time namespace.
+func readMonotonicClock() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an unknown clock
+	return time.Duration(now.Nano())
 }
 
 // event is a message from the supervisor. The first one ends the setup.

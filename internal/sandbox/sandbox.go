@@ -62,7 +62,7 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		s.Kill()
 		return nil, fmt.Errorf("set up sandbox: %w", err)
 	}
-	go s.sendOrders()
+	go s.sendOrders(spec.GetLeaseExpiry)
 	return s, nil
 }
 
@@ -145,7 +145,7 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 	s.cgroup.remove()
 }
 
-func (s *Sandbox) sendOrders() {
+func (s *Sandbox) sendOrders(getLeaseExpiry func() time.Time) {
 	encoder, renewal := json.NewEncoder(s.control), time.NewTicker(leaseRenewalInterval)
 	defer renewal.Stop()
 	for {
@@ -158,6 +158,8 @@ func (s *Sandbox) sendOrders() {
 		s.mutex.Lock()
 		current := s.order
 		s.mutex.Unlock()
+		// In this order, a stall between the two clock readings shortens the lease.
+		current.ExpiresAt = readMonotonicClock() + time.Until(getLeaseExpiry())
 		if encoder.Encode(current) != nil {
 			return
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -47,7 +48,6 @@ type supervisor struct {
 	freezer      freezer
 
 	order               order
-	orderedAt           time.Time
 	commandPID          int
 	startedAt           time.Time // zero until the command starts
 	reportedPauseNumber uint64
@@ -96,7 +96,6 @@ func (s *supervisor) superviseJob() Exit {
 	for {
 		select {
 		case s.order = <-s.orders:
-			s.orderedAt = time.Now()
 		case <-timer.C:
 		case <-s.childSignals:
 			if exit := s.collectChildren(); exit != nil {
@@ -116,7 +115,7 @@ func (s *supervisor) superviseJob() Exit {
 
 // followOrder runs or stops the job, and returns when to call it again.
 func (s *supervisor) followOrder() (time.Duration, *Exit) {
-	if s.order.PauseNumber != 0 || s.order.Share <= 0 || time.Since(s.orderedAt) > leaseTimeout {
+	if s.order.PauseNumber != 0 || s.order.Share <= 0 || readMonotonicClock() >= s.order.ExpiresAt {
 		return s.holdJob()
 	}
 	if s.startedAt.IsZero() {
@@ -146,7 +145,7 @@ func (s *supervisor) holdJob() (time.Duration, *Exit) {
 		s.reportedPauseNumber = s.order.PauseNumber
 		s.sendEvent(event{PauseNumber: s.order.PauseNumber})
 	}
-	return leaseTimeout, nil
+	return math.MaxInt64, nil // Only an order changes anything.
 }
 
 func (s *supervisor) startCommand() error {

@@ -3,8 +3,6 @@ package simulator
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"io"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -39,35 +38,30 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 	s := h.simulator
 	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: newSignal(), backplaneKey: []byte(rand.Text())}
 	defer s.closeSession(session)
-	receiveError := make(chan error, 1)
-	go func() {
-		for {
-			request, err := stream.Recv()
-			if err == nil {
-				err = s.applySenseRequest(stream.Context(), session, request)
-			}
-			if err != nil {
-				receiveError <- err
-				return
-			}
-		}
-	}()
+	requests, receiveError := hardware.ReceiveRequests(stream)
+	// The jobs of a silent agent are suspended by then, so its last draw must not stay on the meters.
+	silence := time.NewTimer(hardware.ReadingValidity)
+	defer silence.Stop()
 	response := &umbrav1.SenseResponse{BackplaneAddress: s.config.BackplaneAddress, BackplaneKey: session.backplaneKey}
 	if s.config.HasDirectTransfers {
 		response = &umbrav1.SenseResponse{}
 	}
-	for ; ; response = (&umbrav1.SenseResponse{}) {
-		var err error
+	for ; ; response = (&umbrav1.SenseResponse{ConfirmedNumber: response.ConfirmedNumber}) {
 		select {
-		case err = <-receiveError:
-		case <-session.changed:
-			if response.Readings = s.takeReadings(session); stream.Send(response) != nil {
-				err = <-receiveError // Job events that arrived before the stream broke are still relayed.
+		case err := <-receiveError:
+			return err
+		case <-silence.C:
+			return status.Errorf(codes.DeadlineExceeded, "no request arrived for %v", hardware.ReadingValidity)
+		case request := <-requests:
+			silence.Reset(hardware.ReadingValidity)
+			if err := s.applySenseRequest(stream.Context(), session, request); err != nil {
+				return err
 			}
+			response.ConfirmedNumber = request.Number
+		case <-session.changed:
 		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
+		response.Readings = s.takeReadings(session)
+		if err := stream.Send(response); err != nil {
 			return err
 		}
 	}
@@ -107,7 +101,7 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 	now := time.Now()
 	for i, cellIndex := range attachedIndexes {
 		session.cellIndexByName[s.cells[cellIndex].name] = cellIndex
-		session.queueReading(cellIndex)
+		session.changedCells[cellIndex] = struct{}{}
 		s.setSession(cellIndex, session, request.Attachments[i].TransferAddress, now)
 	}
 	for _, draw := range request.Draws {
@@ -121,11 +115,16 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 			s.recordSample(cell, now)
 		}
 	}
-	for _, event := range request.JobEvents {
-		if _, ok := session.cellIndexByName[event.Cell]; !ok {
+	for i, event := range request.JobEvents {
+		cellIndex, ok := session.cellIndexByName[event.Cell]
+		if !ok {
 			return status.Errorf(codes.InvalidArgument, "job_events: cell %q is not attached to this stream", event.Cell)
 		}
-		s.broadcast(func(o *observer) { o.addJobEvent(event) })
+		cell, number := &s.cells[cellIndex], request.JobEventOffset+uint64(i)+1
+		if cell.lastEventBootID != request.BootId || cell.lastEventNumber < number {
+			cell.lastEventBootID, cell.lastEventNumber = request.BootId, number
+			s.broadcast(func(o *observer) { o.addJobEvent(event) })
+		}
 	}
 	return nil
 }

@@ -41,8 +41,8 @@ func Serve(ctx context.Context, config Config, node *pki.Credentials, cluster gr
 			return handler(service, stream)
 		},
 		ServeRaw: func(connection *tls.Conn) { connection.Close() },
-		// The jobs of a frozen agent draw nothing, so its stream ends within the 5 s that a limit change allows.
-		NodeKeepalive: keepalive.ServerParameters{Time: time.Second, Timeout: 3 * time.Second},
+		// This ends a stream that is blocked in sending to a frozen agent. Time exceeds the interval of an agent's heartbeats.
+		NodeKeepalive: keepalive.ServerParameters{Time: 1500 * time.Millisecond, Timeout: 3 * time.Second},
 	})
 	simulator.RegisterServices(server)
 	go server.Serve(apiListener)

@@ -92,6 +92,8 @@ type cell struct {
 	jobPowerMilliwatts     int64
 	jobHeatMilliwatts      int64
 	transferHeatMilliwatts int64
+	// These identify the last job event that was relayed, so that a resent one is dropped.
+	lastEventBootID, lastEventNumber uint64
 }
 
 // signal wakes one goroutine, and coalesces the wake-ups that it has not seen yet.

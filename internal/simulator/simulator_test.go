@@ -288,6 +288,37 @@ func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	readUntil(hasSample(func(sample *umbrav1.MeterSample) bool { return !sample.Attached && sample.PowerMilliwatts == 200_000 }))
 }
 
+func TestResentJobEventsAreRelayedOnce(t *testing.T) {
+	rig := startRig(t, nil)
+	readUntil := rig.observe(t)
+	for _, batch := range []struct {
+		bootID, offset uint64
+		requestIDs     []string
+	}{{1, 0, []string{"a", "b"}}, {1, 0, []string{"a", "b"}}, {1, 2, []string{"c"}}, {2, 0, []string{"d"}}} {
+		sensor, _ := rig.attachCell(t, "p0-c0", "")
+		request := &umbrav1.SenseRequest{Number: 2, BootId: batch.bootID, JobEventOffset: batch.offset}
+		for _, requestID := range batch.requestIDs {
+			request.JobEvents = append(request.JobEvents, &umbrav1.JobEvent{Cell: "p0-c0", RequestId: requestID})
+		}
+		requireNoError(t, sensor.Send(request))
+		response, err := sensor.Recv()
+		if requireNoError(t, err); response.ConfirmedNumber != 2 {
+			t.Fatalf("response = %v, expected confirmed_number=2", response)
+		}
+	}
+
+	var relayed []string
+	readUntil(func(response *umbrav1.ObserveResponse) bool {
+		for _, event := range response.JobEvents {
+			relayed = append(relayed, event.RequestId)
+		}
+		return slices.Contains(relayed, "d")
+	})
+	if expected := []string{"a", "b", "c", "d"}; !slices.Equal(relayed, expected) {
+		t.Errorf("relayed events = %q, expected %q", relayed, expected)
+	}
+}
+
 func TestOrbitsDriveEclipseAndThermalLimits(t *testing.T) {
 	rig := startRig(t, func(config *Config) { config.Fleet.Orbits = &scenario.Orbits{TimeScale: 3000} })
 	sensor, _ := rig.attachCell(t, "p0-c0", "")

@@ -91,12 +91,19 @@ func (JobEventKind) EnumDescriptor() ([]byte, []int) {
 }
 
 type SenseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attachments   []*CellAttachment      `protobuf:"bytes,1,rep,name=attachments,proto3" json:"attachments,omitempty"`
-	Draws         []*CellDraw            `protobuf:"bytes,2,rep,name=draws,proto3" json:"draws,omitempty"`
-	JobEvents     []*JobEvent            `protobuf:"bytes,3,rep,name=job_events,json=jobEvents,proto3" json:"job_events,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Attachments []*CellAttachment      `protobuf:"bytes,1,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	Draws       []*CellDraw            `protobuf:"bytes,2,rep,name=draws,proto3" json:"draws,omitempty"`
+	// The events of an unconfirmed request are sent again on the next stream.
+	JobEvents []*JobEvent `protobuf:"bytes,3,rep,name=job_events,json=jobEvents,proto3" json:"job_events,omitempty"`
+	// The position of the request in its stream, from 1.
+	Number uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	// Identifies the agent process.
+	BootId uint64 `protobuf:"fixed64,5,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The number of events of that process that precede job_events.
+	JobEventOffset uint64 `protobuf:"varint,6,opt,name=job_event_offset,json=jobEventOffset,proto3" json:"job_event_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SenseRequest) Reset() {
@@ -150,6 +157,27 @@ func (x *SenseRequest) GetJobEvents() []*JobEvent {
 	return nil
 }
 
+func (x *SenseRequest) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SenseRequest) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *SenseRequest) GetJobEventOffset() uint64 {
+	if x != nil {
+		return x.JobEventOffset
+	}
+	return 0
+}
+
 type SenseResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Readings []*CellReading         `protobuf:"bytes,1,rep,name=readings,proto3" json:"readings,omitempty"`
@@ -157,9 +185,12 @@ type SenseResponse struct {
 	// in the first response. Empty means that cells dial each other directly.
 	BackplaneAddress string `protobuf:"bytes,2,opt,name=backplane_address,json=backplaneAddress,proto3" json:"backplane_address,omitempty"`
 	// The secret with which the cells of this stream authenticate to that proxy.
-	BackplaneKey  []byte `protobuf:"bytes,3,opt,name=backplane_key,json=backplaneKey,proto3" json:"backplane_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackplaneKey []byte `protobuf:"bytes,3,opt,name=backplane_key,json=backplaneKey,proto3" json:"backplane_key,omitempty"`
+	// The number of the last request received. It states that the readings sent so
+	// far, with those of this response, were current after that request arrived.
+	ConfirmedNumber uint64 `protobuf:"varint,4,opt,name=confirmed_number,json=confirmedNumber,proto3" json:"confirmed_number,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SenseResponse) Reset() {
@@ -211,6 +242,13 @@ func (x *SenseResponse) GetBackplaneKey() []byte {
 		return x.BackplaneKey
 	}
 	return nil
+}
+
+func (x *SenseResponse) GetConfirmedNumber() uint64 {
+	if x != nil {
+		return x.ConfirmedNumber
+	}
+	return 0
 }
 
 type CellAttachment struct {
@@ -625,16 +663,20 @@ var File_umbra_v1_hardware_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/hardware.proto\x12\bumbra.v1\"\xa7\x01\n" +
+	"\x17umbra/v1/hardware.proto\x12\bumbra.v1\"\x82\x02\n" +
 	"\fSenseRequest\x12:\n" +
 	"\vattachments\x18\x01 \x03(\v2\x18.umbra.v1.CellAttachmentR\vattachments\x12(\n" +
 	"\x05draws\x18\x02 \x03(\v2\x12.umbra.v1.CellDrawR\x05draws\x121\n" +
 	"\n" +
-	"job_events\x18\x03 \x03(\v2\x12.umbra.v1.JobEventR\tjobEvents\"\x94\x01\n" +
+	"job_events\x18\x03 \x03(\v2\x12.umbra.v1.JobEventR\tjobEvents\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x17\n" +
+	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\x12(\n" +
+	"\x10job_event_offset\x18\x06 \x01(\x04R\x0ejobEventOffset\"\xbf\x01\n" +
 	"\rSenseResponse\x121\n" +
 	"\breadings\x18\x01 \x03(\v2\x15.umbra.v1.CellReadingR\breadings\x12+\n" +
 	"\x11backplane_address\x18\x02 \x01(\tR\x10backplaneAddress\x12#\n" +
-	"\rbackplane_key\x18\x03 \x01(\fR\fbackplaneKey\"O\n" +
+	"\rbackplane_key\x18\x03 \x01(\fR\fbackplaneKey\x12)\n" +
+	"\x10confirmed_number\x18\x04 \x01(\x04R\x0fconfirmedNumber\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xee\x02\n" +

@@ -32,8 +32,11 @@ const (
 type HardwareServiceClient interface {
 	// Sense carries all the cells of one agent process. The first request
 	// attaches the cells, and the first response holds a reading for each of
-	// them. After that, both sides send only what changed. When the stream ends,
-	// the cells are metered as drawing only their safety share.
+	// them. After that, both sides send only what changed.
+	//
+	// The sensor confirms every request. The agent sends the next one only after
+	// that, and at least once a second. Its cells run jobs for 4 s from the
+	// sending of the last confirmed request, and then draw only their safety share.
 	Sense(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SenseRequest, SenseResponse], error)
 }
 
@@ -68,8 +71,11 @@ type HardwareService_SenseClient = grpc.BidiStreamingClient[SenseRequest, SenseR
 type HardwareServiceServer interface {
 	// Sense carries all the cells of one agent process. The first request
 	// attaches the cells, and the first response holds a reading for each of
-	// them. After that, both sides send only what changed. When the stream ends,
-	// the cells are metered as drawing only their safety share.
+	// them. After that, both sides send only what changed.
+	//
+	// The sensor confirms every request. The agent sends the next one only after
+	// that, and at least once a second. Its cells run jobs for 4 s from the
+	// sending of the last confirmed request, and then draw only their safety share.
 	Sense(grpc.BidiStreamingServer[SenseRequest, SenseResponse]) error
 	mustEmbedUnimplementedHardwareServiceServer()
 }

@@ -89,8 +89,9 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 			sandboxInputDirectory: job.InputDirectory,
 			sandboxSocketPath:     filepath.Join(job.ScratchDirectory, socketName),
 		},
-		StorageBytes: spec.StateBytes,
-		MemoryBytes:  spec.MemoryBytes,
-		AllowNetwork: d.config.AllowNetwork,
+		StorageBytes:   spec.StateBytes,
+		MemoryBytes:    spec.MemoryBytes,
+		AllowNetwork:   d.config.AllowNetwork,
+		GetLeaseExpiry: job.Host.GetLeaseExpiry,
 	}
 }

@@ -14,7 +14,7 @@ import (
 // The agent stops every non-nil instance, also after a failed start.
 func TestFailedStartReturnsNilInstance(t *testing.T) {
 	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"true"}, Env: map[string]string{jobapi.CheckpointModeVariable: "invalid"}}}
-	job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), ResultDirectory: t.TempDir(), ScratchDirectory: t.TempDir()}
+	job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), ResultDirectory: t.TempDir(), ScratchDirectory: t.TempDir(), Host: &testJob{}}
 
 	started, err := new(Driver).Start(t.Context(), job)
 

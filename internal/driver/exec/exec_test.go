@@ -158,6 +158,10 @@ type testJob struct {
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
 
+func (j *testJob) GetLeaseExpiry() time.Time {
+	return time.Now().Add(time.Minute)
+}
+
 func (j *testJob) RequestCheckpoint(context.Context) error {
 	time.Sleep(time.Duration(j.checkpointDelay.Load()))
 	names := j.pause()
