@@ -95,6 +95,23 @@ func TestReplicaRejoinsAfterDiskDamage(t *testing.T) {
 	}
 }
 
+func TestWipedFollowerRejoinsWithoutElection(t *testing.T) {
+	cluster := newTestCluster(t, Limits{}, "a", "b", "c")
+	expected := cluster.commitValues("before", 3)
+	cluster.checkValues(expected)
+	_, expectedTerm := cluster.waitForLeader()
+	victim := cluster.waitForFollower()
+	victim.stop()
+
+	cluster.startServer(victim.name, GroupConfig{Directory: t.TempDir()}, machineState{})
+	cluster.checkValues(expected)
+	cluster.checkValues(append(expected, cluster.commitValues("after", 3)...))
+
+	if _, term := cluster.waitForLeader(); term != expectedTerm {
+		t.Errorf("term = %d, expected %d", term, expectedTerm)
+	}
+}
+
 func TestGroupGrowsTransfersAndShrinks(t *testing.T) {
 	cluster, ctx := newTestCluster(t, smallLimits, "a"), t.Context()
 	expected := cluster.commitValues("value", 20)

@@ -100,7 +100,7 @@ func (n *Node) stepPeerMessage(message Message) {
 		}
 	case raftpb.MsgAppResp:
 		// A follower whose log has shrunk rejects what it once acknowledged. Raft would
-		// repeat the same append at once, forever; the follower requests a new term instead.
+		// repeat the same append at once, forever; compareWithLeader resolves it instead.
 		if request.GetReject() && request.GetTerm() == n.state.Term && request.GetIndex() <= n.getMatchIndex(message.From) {
 			return
 		}

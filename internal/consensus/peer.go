@@ -33,6 +33,8 @@ type peer struct {
 	// roundTrip is an estimate that falls at once and rises slowly.
 	roundTrip time.Duration
 	clock     clockSample
+	// snapshotPing is the sequence of the last ping sent before a snapshot transfer to the peer ended.
+	snapshotPing uint64
 }
 
 func (s *peerSet) getPeer(name string) *peer {
@@ -146,6 +148,7 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	}
 	n.checkConfirmation()
 	n.compareWithLeader(pong)
+	n.replaceLostLog(from)
 	n.countGrants()
 }
 

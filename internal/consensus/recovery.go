@@ -109,9 +109,12 @@ func (n *Node) compareWithLeader(pong *consensuspb.Pong) {
 	}
 	if match := (Position{Index: pong.GetMatchIndex(), Term: pong.GetMatchTerm()}); !n.storage.hasEntry(match) {
 		// Within a term, Raft never lowers what it believes a follower holds. A new
-		// term is the only way to make the leader send those entries again.
-		n.logger.Warn("the log lacks acknowledged entries; requesting a new term", "acknowledged_index", match.Index, "last_index", n.last.Index)
-		n.raiseTerm(n.state.Term + 1)
+		// term is the only way to make the leader send those entries again. An empty
+		// log needs a snapshot instead, which the leader sends in replaceLostLog.
+		if n.last.Index > 0 {
+			n.logger.Warn("the log lacks acknowledged entries; requesting a new term", "acknowledged_index", match.Index, "last_index", n.last.Index)
+			n.raiseTerm(n.state.Term + 1)
+		}
 		return
 	}
 	n.recordMatch(pong.GetTerm(), pong.GetMatchIndex())

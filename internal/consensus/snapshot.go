@@ -61,8 +61,27 @@ func (n *Node) FinishSnapshot(to string, isDelivered bool) {
 	if isDelivered {
 		status = raft.SnapshotFinish
 	}
+	n.peers.getPeer(to).snapshotPing = n.peers.pingSequence
 	n.raft.ReportSnapshot(computeRaftID(to), status)
 	n.advance()
+}
+
+// replaceLostLog makes Raft request a snapshot for a follower that has acknowledged entries
+// in this term, and now reports an empty log. The snapshot restores what Raft believes that
+// the follower holds, so the term can continue. If it ends before the acknowledged
+// entries, the follower requests a new term, as it does after a rollback.
+func (n *Node) replaceLostLog(follower *peer) {
+	isLogEmpty := follower.pong.GetLastIndex() == 0 && follower.pong.GetPingSequence() > follower.snapshotPing
+	if !isLogEmpty || follower.getStanding() == StandingProbing || follower.pong.GetTerm() != n.state.Term || n.getMatchIndex(follower.name) == 0 {
+		return
+	}
+	// Raft has no call for this. It answers a heartbeat response from an unreachable
+	// follower with an append, or with a snapshot if the preceding entry is compacted.
+	id := computeRaftID(follower.name)
+	n.raft.ReportUnreachable(id)
+	n.storage.reportsCompacted = true
+	n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(id), Term: new(n.state.Term)})
+	n.storage.reportsCompacted = false
 }
 
 // GetSnapshotPosition returns the position of the snapshot that the message describes.

@@ -35,6 +35,8 @@ type logStorage struct {
 	evicted     uint64 // entries up to this index have left the cache
 	// readBackBytes have been read back since the last tick.
 	readBackBytes int64
+	// reportsCompacted makes Term fail for every index; see replaceLostLog.
+	reportsCompacted bool
 }
 
 type slot struct {
@@ -187,7 +189,7 @@ func (s *logStorage) readBack(low, high uint64, limit int64) (entries []*raftpb.
 
 // Term implements raft.Storage.
 func (s *logStorage) Term(index uint64) (uint64, error) {
-	if index < s.base.Index {
+	if index < s.base.Index || s.reportsCompacted {
 		return 0, raft.ErrCompacted
 	}
 	if index > s.getLastIndex() {
