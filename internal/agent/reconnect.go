@@ -11,17 +11,18 @@ const (
 	electionDelay   = 100 * time.Millisecond
 	reconnectSpread = 600 * time.Millisecond
 	// sessionInterval is the mean time between new sessions that a busy leader and its network absorb.
-	sessionInterval = 3 * time.Millisecond
+	sessionInterval = 1500 * time.Microsecond
 	// assumedShardCells applies until a leader has told its number of cells.
 	assumedShardCells = 2000
 )
 
-// reconnector chooses the server and the delay of a session's next attempt.
+// reconnector chooses the server, the delay and the timeouts of a session's next attempt.
 //
-// A refused connection is cheap, and is repeated within a second. A timeout may
-// mean that the whole fleet is reconnecting: attempts that come faster than they
-// complete then all time out, for good. So each timeout doubles the delay, up to
-// the window in which the leader can take every session of its shard.
+// A refused connection is cheap, and is repeated within a second. Silence may mean
+// that the whole fleet is cut off or reconnecting, and attempts that come faster than
+// they complete would then all time out, for good. So each timeout is extended by a
+// random part of the window in which the leader can take every session of its shard.
+// That paces attempts as a backoff would, but a connection that recovers is kept.
 type reconnector struct {
 	// chooseServer returns the server with the given index in an endless rotation.
 	chooseServer func(index int) string
@@ -31,17 +32,17 @@ type reconnector struct {
 
 	address string
 	// leader is the server of the last session. Every other attempt after a timeout goes there, which saves a redirect.
-	leader                     string
-	isRedirected               bool
-	failureCount, timeoutCount int
+	leader       string
+	isRedirected bool
+	failureCount int
 }
 
 // attemptResult is how one stream ended.
 type attemptResult struct {
-	// connectedTime is 0 unless a leader answered.
-	connectedTime time.Duration
-	hasTimedOut   bool
-	redirect      string
+	// wasConnected is true if a leader answered.
+	wasConnected bool
+	hasTimedOut  bool
+	redirect     string
 }
 
 func newReconnector(chooseServer func(int) string, cellCount int) *reconnector {
@@ -54,15 +55,16 @@ func (r *reconnector) getWindow() time.Duration {
 	return sessionInterval * time.Duration(r.shardCellCount/r.cellCount)
 }
 
+// drawTimeoutExtension returns the time to add to the timeouts of one attempt.
+func (r *reconnector) drawTimeoutExtension() time.Duration { return rand.N(r.getWindow() + 1) }
+
 // planAttempt sets the address of the next attempt, and returns the delay before it.
 func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
-	if last.connectedTime > 0 {
+	if last.wasConnected {
 		r.leader, r.failureCount, r.isRedirected = r.address, 0, false
-		// A session that soon timed out again was part of the same congestion.
-		if !last.hasTimedOut || last.connectedTime > r.getWindow() {
-			r.timeoutCount = 0
+		if !last.hasTimedOut {
+			delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/2))
 		}
-		delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/8))
 	}
 	// A redirect is not followed twice in a row, so a cycle of them cannot spin.
 	if r.isRedirected = last.redirect != "" && last.redirect != r.address && !r.isRedirected; r.isRedirected {
@@ -71,14 +73,9 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 	}
 	delay += computeRetryDelay(r.failureCount)
 	r.failureCount++
-	if last.hasTimedOut {
-		if r.timeoutCount++; r.timeoutCount > 1 && r.getWindow() > time.Second {
-			delay += rand.N(min(r.getWindow(), time.Second<<min(r.timeoutCount, 8)))
-		}
-		if r.leader != "" && r.leader != r.address {
-			r.address = r.leader
-			return delay
-		}
+	if last.hasTimedOut && r.leader != "" && r.leader != r.address {
+		r.address = r.leader
+		return delay
 	}
 	if r.serverIndex++; r.chooseServer(r.serverIndex) == r.address {
 		r.serverIndex++

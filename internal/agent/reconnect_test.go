@@ -12,20 +12,16 @@ func newTestReconnector(shardCellCount int) *reconnector {
 	return r
 }
 
-func TestTimeoutsSlowAFleetToWhatALeaderAbsorbs(t *testing.T) {
-	const shardCellCount, roundCount = 4000, 5
-	var total time.Duration
+func TestTimeoutsOfAFleetAreSpreadAtTheRateThatALeaderAbsorbs(t *testing.T) {
+	const shardCellCount, expectedRate = 4000, int(time.Second / sessionInterval)
+	countsBySecond := map[time.Duration]int{}
 	for range shardCellCount {
-		r := newTestReconnector(shardCellCount)
-		r.planAttempt(attemptResult{connectedTime: time.Hour, hasTimedOut: true})
-		for range roundCount {
-			// A session that is established and times out at once does not end the backoff.
-			r.planAttempt(attemptResult{connectedTime: time.Second, hasTimedOut: true})
-		}
-		total += r.planAttempt(attemptResult{hasTimedOut: true})
+		countsBySecond[newTestReconnector(shardCellCount).drawTimeoutExtension().Truncate(time.Second)]++
 	}
-	if mean, expected := total/shardCellCount, shardCellCount*sessionInterval/2; mean < expected*9/10 {
-		t.Errorf("mean delay = %v, expected at least %v", mean, expected)
+	for start, count := range countsBySecond {
+		if count > expectedRate*5/4 {
+			t.Errorf("%d sessions time out in the second from %v, expected about %d", count, start, expectedRate)
+		}
 	}
 }
 
@@ -43,7 +39,7 @@ func TestRefusalsAndSmallFleetsRetryWithinASecond(t *testing.T) {
 func TestAttemptsAlternateBetweenTheSilentLeaderAndTheOtherServers(t *testing.T) {
 	r := newTestReconnector(64)
 	leader, tried := r.address, map[string]int{}
-	r.planAttempt(attemptResult{connectedTime: time.Hour, hasTimedOut: true})
+	r.planAttempt(attemptResult{wasConnected: true, hasTimedOut: true})
 	for range 28 {
 		tried[r.address]++
 		r.planAttempt(attemptResult{hasTimedOut: true})

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/keepalive"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
@@ -27,6 +29,9 @@ const (
 	heartbeatSilence = 300
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
+	// transportTimeout replaces gRPC's limits on a handshake and on unacknowledged data
+	// (TCP_USER_TIMEOUT), which would end the fleet's connections all at the same time.
+	transportTimeout = time.Minute
 	// maxBatchLength bounds the registrations, reports or events in one message.
 	maxBatchLength = 2048
 	// A batch ends with the item that takes it to maxBatchBytes.
@@ -46,8 +51,8 @@ type session struct {
 	// connection is the current one, or the last.
 	connection  atomic.Pointer[grpc.ClientConn]
 	reconnector *reconnector
-	// connectedAt is zero until a leader has answered on the current stream.
-	connectedAt time.Time
+	// isConnected is true once a leader has answered on the current stream.
+	isConnected bool
 	queued      signal
 	// sentAt is the time of the last request.
 	sentAt atomic.Int64
@@ -60,7 +65,9 @@ type session struct {
 
 // dialServer returns a connection that is established on first use.
 func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
-	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Injector.DialContext)
+	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Injector.DialContext,
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: transportTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: transportTimeout, Timeout: transportTimeout}))
 }
 
 // chooseServer returns the server with the given index in an endless rotation.
@@ -136,9 +143,9 @@ func (s *session) run() {
 	for {
 		address := s.reconnector.address
 		redirect, err := s.runStream(address)
-		result := attemptResult{redirect: redirect, hasTimedOut: errors.Is(err, errServerSilent)}
-		if !s.connectedAt.IsZero() {
-			result.connectedTime, s.connectedAt, s.reconnector.failureCount = time.Since(s.connectedAt), time.Time{}, 0
+		result := attemptResult{wasConnected: s.isConnected, redirect: redirect, hasTimedOut: errors.Is(err, errServerSilent)}
+		if s.isConnected {
+			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
 				c.update(c.core.EndSession)
 			}
@@ -164,7 +171,8 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	defer sender.Wait()
 	ctx, cancel := context.WithCancelCause(s.agent.ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(connectTimeout, func() { cancel(errServerSilent) })
+	extension := s.reconnector.drawTimeoutExtension()
+	watchdog := time.AfterFunc(connectTimeout+extension, func() { cancel(errServerSilent) })
 	defer watchdog.Stop()
 	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx, grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes))
 	if err != nil {
@@ -182,8 +190,9 @@ func (s *session) runStream(address string) (redirect string, err error) {
 			return "", errors.Join(context.Cause(ctx), err)
 		}
 		if response.LedgerTime != 0 {
-			if s.connectedAt.IsZero() {
-				s.connectedAt, s.reconnector.shardCellCount = time.Now(), int(response.ShardCellCount)
+			if shardCellCount := int(response.ShardCellCount); !s.isConnected || shardCellCount != s.reconnector.shardCellCount {
+				s.isConnected, s.reconnector.shardCellCount = true, shardCellCount
+				extension = s.reconnector.drawTimeoutExtension()
 			}
 			s.applyResponse(ctx, response, &joiner)
 		}
@@ -193,7 +202,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if s.agent.getTime()-s.sentAt.Load() >= heartbeatSilence {
 			s.queued.notify()
 		}
-		watchdog.Reset(silenceTimeout)
+		watchdog.Reset(silenceTimeout + extension)
 	}
 }
 

@@ -127,11 +127,12 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 }
 
 // DialServer returns a gRPC connection, on mutual TLS, to a server that verifier accepts.
-func DialServer(address string, credentials *pki.Credentials, verifier pki.Verifier, dial DialFunc) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, append(client.NewDialOptions(credentials.NewClientConfig(verifier)),
+func DialServer(address string, credentials *pki.Credentials, verifier pki.Verifier, dial DialFunc, overrides ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options := append(client.NewDialOptions(credentials.NewClientConfig(verifier)),
 		grpc.WithAuthority(pki.NodeServerName),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }),
-	)...)
+	)
+	return grpc.NewClient("passthrough:///"+address, append(options, overrides...)...)
 }
 
 func applyGrant(bundle pki.Bundle, grant *enrollpb.Grant, key pki.Key) pki.Bundle {

@@ -39,12 +39,11 @@ type custodian struct {
 	artifactUsage map[string]artifactUsage
 
 	// The remaining fields are local to one term of leadership.
-	heartbeats  map[string]int64
-	leaderSince int64
-	lastScan    int64
-	// lastMassReconnection is the last scan at which many cells of reachable platforms were silent.
-	lastMassReconnection int64
-	isEvacuationDue      bool
+	heartbeats      map[string]int64
+	leaderSince     int64
+	lastScan        int64
+	reconnection    massReconnection
+	isEvacuationDue bool
 	// penalizedUntil holds the cells that recently failed a transfer.
 	penalizedUntil map[string]int64
 	// diskFaultUntil holds the cells that recently could not write to their own disk.
@@ -161,7 +160,7 @@ func (c *custodian) becomeLeader(now int64) {
 	clear(c.heartbeats)
 	clear(c.penalizedUntil)
 	clear(c.diskFaultUntil)
-	c.leaderSince, c.lastScan = now, now
+	c.leaderSince, c.lastScan, c.reconnection = now, now, massReconnection{}
 }
 
 func (c *custodian) tick(now int64) {

@@ -17,12 +17,9 @@ const (
 	DefaultCellTimeout = 8_000
 	// DefaultPlatformTimeout fences a platform whose cells are all silent.
 	DefaultPlatformTimeout = 15 * 60_000
-	// massSilenceFactor lengthens the platform timeout while most platforms are
-	// silent, because the servers are then probably the ones cut off.
+	// massSilenceFactor lengthens the timeouts while many cells are silent together,
+	// because the servers or their network are then the more likely cause.
 	massSilenceFactor = 4
-	// So many silent cells on reachable platforms, if they are also a tenth of
-	// the shard, are more likely reconnecting than dead.
-	minReconnectingCells = 32
 	// recoveryMargin is the least slack with which a job leaves a silent platform to keep its deadline.
 	recoveryMargin = 10_000
 )
@@ -50,30 +47,36 @@ func (c *custodian) scanLiveness(now int64) {
 		c.leaderSince = now
 	}
 	var silentPlatforms, reachablePlatforms []*backplaneDomain
-	reconnectingCount := 0
+	// reconnectingCount is the part of unreachableCount that is on reachable platforms.
+	var disconnectedCount, unreachableCount, reconnectingCount int
 	for _, platform := range c.platforms {
-		isReachable, unreachableCount := false, 0
+		isReachable, earlierCount := false, unreachableCount
 		for _, cell := range platform.cells {
 			c.updateReachability(now, cell)
 			isReachable = isReachable || c.isResponsive(now, cell)
+			if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+				disconnectedCount++
+			}
 			if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE {
 				unreachableCount++
 			}
 		}
 		if isReachable {
-			reachablePlatforms, reconnectingCount = append(reachablePlatforms, platform), reconnectingCount+unreachableCount
+			reachablePlatforms = append(reachablePlatforms, platform)
+			reconnectingCount += unreachableCount - earlierCount
 		} else {
 			platform.reachableSince = now
 			silentPlatforms = append(silentPlatforms, platform)
 		}
 	}
-	if reconnectingCount >= max(minReconnectingCells, c.state.CellCount()/10) {
-		c.lastMassReconnection = now
-	}
-	for _, platform := range reachablePlatforms {
-		c.fenceSilentCells(now, platform)
-	}
 	isMassSilence := 2*len(silentPlatforms) > len(c.platforms)
+	massCount := max(minReconnectingCells, c.state.CellCount()/10)
+	isMass := reconnectingCount >= massCount || isMassSilence && unreachableCount >= massCount
+	if c.reconnection.update(now, disconnectedCount, isMass, massSilenceFactor*c.getCellTimeout()); !c.reconnection.isActive {
+		for _, platform := range reachablePlatforms {
+			c.fenceSilentCells(now, platform)
+		}
+	}
 	for _, platform := range silentPlatforms {
 		c.recoverSilentPlatform(now, platform, isMassSilence)
 	}
@@ -93,13 +96,9 @@ func (c *custodian) getCellTimeout() int64 {
 	return cmp.Or(c.state.Policy().CellTimeout, DefaultCellTimeout)
 }
 
-// fenceSilentCells fences the cells that stay silent although their platform's
-// link works. During a mass reconnection, and just after it, the timeout is massSilenceFactor times as long.
+// fenceSilentCells fences the cells that stay silent although their platform's link works.
 func (c *custodian) fenceSilentCells(now int64, platform *backplaneDomain) {
 	timeout := c.getCellTimeout()
-	if c.lastMassReconnection > 0 && now-c.lastMassReconnection < 2*timeout {
-		timeout *= massSilenceFactor
-	}
 	for _, cell := range platform.cells {
 		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && min(c.getSilence(now, cell), now-platform.reachableSince) >= timeout {
 			c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)

@@ -21,3 +21,28 @@ func TestCellsOfAMassReconnectionAreFencedLater(t *testing.T) {
 		}
 	}
 }
+
+func TestMassReconnectionFencesNoCellWhileOthersStillReturn(t *testing.T) {
+	const deadCell = "p7-c7"
+	d := newDataPlane(t, 8, 8)
+	for cell := range d.state.Cells("") {
+		d.silent[cell.Record.Name] = true
+	}
+	d.advance(4 * second)
+	for index := range 8*8 - 1 {
+		delete(d.silent, fmt.Sprintf("p%d-c%d", index%8, index/8))
+		d.advance(planner.DefaultCellTimeout)
+		if actual := d.state.Cell(deadCell).Record.Liveness; actual != ledgerpb.Liveness_LIVENESS_UNREACHABLE {
+			t.Fatalf("liveness after %d cells returned = %v, expected unreachable", index+1, actual)
+		}
+	}
+
+	// A cell that flaps must not postpone the fence.
+	for index := range 8 {
+		d.silent["p0-c0"] = index%2 == 0
+		d.advance(planner.DefaultCellTimeout / 2)
+	}
+	if actual := d.state.Cell(deadCell).Record.Liveness; actual != ledgerpb.Liveness_LIVENESS_LOST {
+		t.Errorf("liveness after the reconnection = %v, expected lost", actual)
+	}
+}

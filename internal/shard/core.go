@@ -136,7 +136,7 @@ func (c *Core) Stats() Stats {
 	stats.UncommittedTransactions = c.countUncommitted()
 	stats.UnwrittenTransactions = c.countUnwritten()
 	stats.LiveTasks, stats.Cells = c.state.TaskCount(), c.state.CellCount()
-	stats.AgentSessions = len(c.sessions.sessions)
+	stats.AgentSessions = c.sessions.sessionCount
 	for class := range c.queues {
 		stats.QueuedCommands += c.queues[class].length
 	}
@@ -170,8 +170,8 @@ func (c *Core) Step() error {
 		c.lastMaintenanceTime = now
 		c.finished.trim(c.store.WrittenSequence())
 		c.reads.expire(now)
-		c.sessions.maintain(now)
 	}
+	c.sessions.maintain(c.getTime())
 	c.sessions.sendUpdates(c.getTime(), c.state.CellCount())
 	return nil
 }

@@ -51,7 +51,12 @@ type attachedCell struct {
 
 // sessionTable holds the leader's sessions, and what every replica tracks for them.
 type sessionTable struct {
-	sessions   []*Session
+	// wheel has one bucket for each millisecond of a maintenanceInterval. Thousands
+	// of keepalives sent at once would queue in front of replies and the log.
+	wheel                    [maintenanceInterval][]*Session
+	wheelTime                int64
+	sessionCount, nextBucket int
+
 	unsent     []*Session
 	cells      hashindex.Names[attachedCell]
 	byPlatform map[string][]*attachedCell
@@ -76,7 +81,7 @@ func newSessionTable() sessionTable {
 func (c *Core) OpenSession(sink SessionSink) *Session {
 	session := &Session{sink: sink, lastSendTime: c.getTime()}
 	if c.isLeader() {
-		c.sessions.sessions = append(c.sessions.sessions, session)
+		c.sessions.add(session)
 	} else {
 		c.sessions.close(session)
 	}
@@ -235,17 +240,29 @@ func (t *sessionTable) sendUpdates(now int64, shardCellCount int) {
 	})
 }
 
-// maintain schedules keepalives, and drops the closed and the stalled sessions.
+func (t *sessionTable) add(session *Session) {
+	t.wheel[t.nextBucket] = append(t.wheel[t.nextBucket], session)
+	t.nextBucket = (t.nextBucket + 1) % len(t.wheel)
+	t.sessionCount++
+}
+
+// maintain schedules keepalives, and drops the closed and the stalled sessions, in the buckets that have become due.
 func (t *sessionTable) maintain(now int64) {
-	t.sessions = slices.DeleteFunc(t.sessions, func(session *Session) bool {
-		switch silence := now - session.lastSendTime; {
-		case silence >= sendTimeout && !session.sink.IsReady():
-			t.close(session)
-		case silence >= keepaliveInterval:
-			t.getPending(session)
-		}
-		return session.isClosed
-	})
+	for age := range min(now-t.wheelTime, maintenanceInterval) {
+		bucket := &t.wheel[(now-age)%maintenanceInterval]
+		t.sessionCount -= len(*bucket)
+		*bucket = slices.DeleteFunc(*bucket, func(session *Session) bool {
+			switch silence := now - session.lastSendTime; {
+			case silence >= sendTimeout && !session.sink.IsReady():
+				t.close(session)
+			case silence >= keepaliveInterval:
+				t.getPending(session)
+			}
+			return session.isClosed
+		})
+		t.sessionCount += len(*bucket)
+	}
+	t.wheelTime = now
 }
 
 func (t *sessionTable) close(session *Session) {
@@ -262,8 +279,9 @@ func (t *sessionTable) close(session *Session) {
 }
 
 func (t *sessionTable) closeAll() {
-	for _, session := range t.sessions {
+	for _, session := range slices.Concat(t.wheel[:]...) {
 		t.close(session)
 	}
-	t.sessions, t.unsent, t.registered = nil, nil, nil
+	clear(t.wheel[:])
+	t.sessionCount, t.unsent, t.registered = 0, nil, nil
 }
