@@ -74,7 +74,7 @@ type attempt struct {
 func (c *Client) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	ctx, cancelTimeout := c.applyRetryTimeout(ctx)
 	defer cancelTimeout()
-	ctx, cancelAttempts := context.WithCancel(ctx)
+	ctx, cancelAttempts := context.WithCancel(addIdempotencyKey(ctx, method))
 	shard := c.findRequestShard(request)
 	call := &unaryCall{
 		client: c, pool: c.pool, shard: shard, route: c.pool.findRoute(shard), method: method, request: request, response: response.(proto.Message),

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
@@ -18,6 +20,21 @@ const (
 	// maxBackoffSteps is the retry from which the bound is maxBackoff.
 	maxBackoffSteps = 8
 )
+
+// IdempotencyKeyHeader is the request header whose value all attempts of one call
+// share, so that an operator's write or a change of an artifact takes effect at most once.
+const IdempotencyKeyHeader = "idempotency-key"
+
+// addIdempotencyKey gives a call a random key, unless ctx has one. Tasks have request IDs instead.
+func addIdempotencyKey(ctx context.Context, method string) context.Context {
+	if strings.HasPrefix(method, "/umbra.v1.TaskService/") {
+		return ctx
+	}
+	if headers, _ := metadata.FromOutgoingContext(ctx); len(headers[IdempotencyKeyHeader]) > 0 {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, IdempotencyKeyHeader, cryptorand.Text())
+}
 
 var errSilent = errors.New("server is silent")
 

@@ -68,7 +68,8 @@ func newCallContext(ctx context.Context) context.Context {
 	if transport, _ := connecthttp.ServerInfoForContext(ctx); transport.TLS() != nil {
 		ctx = peer.NewContext(ctx, &peer.Peer{AuthInfo: newTLSInfo(*transport.TLS())})
 	}
-	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": call.RequestHeader().Values("Authorization")})
+	header := call.RequestHeader()
+	return metadata.NewIncomingContext(ctx, metadata.MD{"authorization": header.Values("Authorization"), "idempotency-key": header.Values("Idempotency-Key")})
 }
 
 // convertError turns a gRPC status into the Connect error with the same code.

@@ -45,6 +45,8 @@ type Planner struct {
 	leaderSince int64
 	// audit is the record of the command in progress, until its first transaction takes it.
 	audit *ledgerpb.AuditRecord
+	// callBucket holds the record of its call ID, for as long.
+	callBucket *ledgerpb.Setting
 	// effort counts the work of the Tick in progress, in profile fits.
 	effort  int
 	changes []*ledger.Change
@@ -146,9 +148,13 @@ func (p *Planner) BecomeLeader(now int64) {
 
 // Execute runs a validated command. Its result may be revealed once the
 // ledger's present sequence has committed.
-func (p *Planner) Execute(now int64, command *ledgerpb.Command) *ledgerpb.Result {
-	p.audit = command.Audit
-	result := p.executeCommand(max(now, p.state.Time()), command)
+func (p *Planner) Execute(now int64, command *ledgerpb.Command) (result *ledgerpb.Result) {
+	now, p.audit = max(now, p.state.Time()), command.Audit
+	if key := getCallKey(command); key.id != 0 {
+		result = p.executeOnce(now, command, key)
+	} else {
+		result = p.executeCommand(now, command)
+	}
 	p.audit = nil
 	return result
 }
@@ -168,11 +174,13 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 	case *ledgerpb.Command_Publish:
 		return p.publishTelemetry(now, kind.Publish)
 	case *ledgerpb.Command_SetPolicy:
-		return p.setPolicy(now, kind.SetPolicy)
+		return p.setPolicy(now, kind.SetPolicy, command.ReadSequence)
 	case *ledgerpb.Command_SetQuota:
-		return p.setQuota(now, kind.SetQuota)
+		return p.setQuota(now, kind.SetQuota, command.ReadSequence)
 	case *ledgerpb.Command_PutSettings:
 		return p.putSettings(now, kind.PutSettings)
+	case *ledgerpb.Command_Refuse:
+		return &ledgerpb.Result{Refusal: kind.Refuse}
 	}
 	switch kind := command.GetReport().GetKind().(type) {
 	case *ledgerpb.Report_Progress:
@@ -237,6 +245,9 @@ func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.T
 // unchanged and the error is kept for TakeErrors.
 func (p *Planner) commit(transaction *ledgerpb.Transaction) error {
 	transaction.Audit, p.audit = p.audit, nil
+	if p.callBucket != nil {
+		transaction.Settings, p.callBucket = append(transaction.Settings, p.callBucket), nil
+	}
 	p.effort += commitEffort * (1 + len(transaction.Tasks))
 	p.custodian.completeTransaction(transaction)
 	change, err := p.state.Apply(transaction)

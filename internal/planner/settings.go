@@ -2,16 +2,26 @@ package planner
 
 import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 
-func (p *Planner) setPolicy(now int64, policy *ledgerpb.Policy) *ledgerpb.Result {
+func (p *Planner) setPolicy(now int64, policy *ledgerpb.Policy, readSequence *uint64) *ledgerpb.Result {
 	transaction := p.newTransaction(now)
 	transaction.Policy = policy
-	return p.commitResult(transaction, &ledgerpb.Result{})
+	return p.commitIfUnchanged(transaction, "revision/policy", readSequence)
 }
 
 // setQuota replaces a tenant's quota. A lower quota revokes no reservation; it binds the next ones.
-func (p *Planner) setQuota(now int64, quota *ledgerpb.Quota) *ledgerpb.Result {
+func (p *Planner) setQuota(now int64, quota *ledgerpb.Quota, readSequence *uint64) *ledgerpb.Result {
 	transaction := p.newTransaction(now)
 	transaction.Quotas = []*ledgerpb.Quota{quota}
+	return p.commitIfUnchanged(transaction, "revision/quota/"+quota.Tenant, readSequence)
+}
+
+// commitIfUnchanged commits transaction, unless the record that it replaces was written after
+// readSequence, which may be nil. The revision of the setting markerKey is that of the record.
+func (p *Planner) commitIfUnchanged(transaction *ledgerpb.Transaction, markerKey string, readSequence *uint64) *ledgerpb.Result {
+	if revision := p.state.Setting(markerKey).GetRevision(); readSequence != nil && revision > *readSequence {
+		return refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "%q is %d, after read_sequence=%d", markerKey, revision, *readSequence)
+	}
+	transaction.Settings = []*ledgerpb.Setting{{Key: markerKey, Value: []byte{1}, Revision: transaction.Sequence}}
 	return p.commitResult(transaction, &ledgerpb.Result{})
 }
 

@@ -2,8 +2,6 @@ package server
 
 import (
 	"context"
-	"fmt"
-	"path"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -168,14 +166,6 @@ func (c *caller) describeRole() string {
 		return string(c.node.Role)
 	}
 	return string(c.claims.Role)
-}
-
-// newAuditRecord returns the record of the call, or nil for a tenant, whose own actions are its tasks' history.
-func (c *caller) newAuditRecord(target string) *ledgerpb.AuditRecord {
-	if c.role == roleTenant {
-		return nil
-	}
-	return &ledgerpb.AuditRecord{Actor: fmt.Sprintf("%s (token %s)", c.claims.Subject, c.claims.ID), Action: path.Base(c.method), Target: target}
 }
 
 // restrictTenant returns the tenant that a request selects: a tenant's own, or

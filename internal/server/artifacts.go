@@ -133,7 +133,7 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 		return nil, checker.Err()
 	}
 	create := &ledgerpb.CreateArtifact{SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest)}
-	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
+	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
 	if err != nil {
 		return nil, err
 	}
@@ -276,6 +276,6 @@ func (s *artifactService) DeleteArtifact(ctx context.Context, request *umbrav1.D
 	if err != nil {
 		return nil, err
 	}
-	_, err = s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}, newArtifactAudit(ctx, key))
+	_, err = s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Delete{Delete: true}}, newArtifactAudit(ctx, key))
 	return &umbrav1.DeleteArtifactResponse{}, err
 }

@@ -106,7 +106,7 @@ func (s *backupService) GetRestore(ctx context.Context, _ *umbrav1.GetRestoreReq
 
 // FinishRestore outlasts its caller, because the repair of a long history may take longer than a client waits.
 func (s *backupService) FinishRestore(ctx context.Context, request *umbrav1.FinishRestoreRequest) (*umbrav1.FinishRestoreResponse, error) {
-	audit := getCaller(ctx).newAuditRecord("")
+	audit := newOperatorAudit(ctx, "")
 	select {
 	case result := <-s.finishes.DoChan(strconv.FormatBool(request.Force), func() (any, error) { return nil, s.finishRestore(s.lifetime, audit, request.Force) }):
 		if result.Err != nil {

@@ -133,7 +133,7 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 		return nil, err
 	}
 	// The new leader becomes the preferred one, or the reconciler would undo the transfer.
-	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("shard %d to %s", request.Shard, transfer.Leader))
+	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d to %s", request.Shard, transfer.Leader))
 	_, err = s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		replicas := edited.Shards[request.Shard].Replicas
 		if index := slices.Index(replicas, transfer.Leader); index >= 0 {
@@ -162,7 +162,7 @@ func (s *Server) findLeader(ctx context.Context, shardID uint32) (string, error)
 }
 
 func (s *clusterService) SetReplicas(ctx context.Context, request *umbrav1.SetReplicasRequest) (*umbrav1.SetReplicasResponse, error) {
-	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("shard %d on %s", request.Shard, strings.Join(request.Servers, ",")))
+	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d on %s", request.Shard, strings.Join(request.Servers, ",")))
 	_, err := s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		if err := cmp.Or(requireShard(edited, request.Shard), checkReplicas(edited, request.Servers)); err != nil {
 			return err
@@ -199,7 +199,7 @@ func (s *clusterService) RemoveServer(ctx context.Context, request *umbrav1.Remo
 		}
 	}
 	node := pki.Identity{Role: pki.RoleServer, Name: request.Server}.String()
-	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Server), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Server), func(edited directory.Directory) error {
 		if err := requireServer(edited, request.Server); err != nil {
 			if edited.RevokedNodes[node] != 0 {
 				return nil
@@ -224,7 +224,7 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 	if _, err := s.readDirectory(ctx); err != nil {
 		return nil, err
 	}
-	audit := getCaller(ctx).newAuditRecord(fmt.Sprintf("shard %d", request.Shard))
+	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d", request.Shard))
 	if int(request.Shard) >= len(s.loadView().Shards) {
 		if err := s.foundShard(ctx, request); err != nil {
 			return nil, err

@@ -103,14 +103,13 @@ func (s *Server) listSettings(ctx context.Context, prefix string) ([]*ledgerpb.S
 }
 
 // putSettings writes settings atomically. It fails with codes.Aborted if one is not at its Revision.
-func (s *Server) putSettings(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) error {
-	_, err := s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
-	return err
+func (s *Server) putSettings(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) (*ledgerpb.Result, error) {
+	return s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
 }
 
 // updateSetting replaces a setting of shard 0 with what edit makes of its value,
-// retrying after a conflict. edit must be idempotent, because a write that a
-// failover repeats conflicts with itself.
+// retrying after a conflict. Unless audit has a call ID, edit must be idempotent,
+// because a write that a failover repeats conflicts with itself.
 func (s *Server) updateSetting(ctx context.Context, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
 	return s.updateShardSetting(ctx, 0, audit, key, edit)
 }
@@ -122,10 +121,10 @@ func (s *Server) updateShardSetting(ctx context.Context, shard uint32, audit *le
 			return err
 		}
 		value, err := edit(setting.Value)
-		if err != nil || slices.Equal(value, setting.Value) {
+		if err != nil || audit.GetCallId() == 0 && slices.Equal(value, setting.Value) {
 			return err
 		}
-		if err := s.putSettings(ctx, shard, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
+		if _, err := s.putSettings(ctx, shard, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
 			return err
 		}
 	}
@@ -179,7 +178,7 @@ func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 		base := s.loadView().Directory
 		edited := base.Edit()
 		if err := edit(edited); err != nil {
-			return err
+			return s.commitRefusal(ctx, audit, err)
 		}
 		if audit == nil && edited.HasSameContent(base) {
 			return nil
@@ -199,10 +198,13 @@ func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord
 	if err != nil {
 		return err
 	}
-	err = s.putSettings(ctx, 0, audit,
+	result, err := s.putSettings(ctx, 0, audit,
 		&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
 		&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, source.Revision, 10), Revision: settingRevision})
-	if err == nil {
+	if result.GetRepeated() {
+		// Shard 0 has not stored source.
+		_, err = s.readDirectory(ctx)
+	} else if err == nil {
 		s.adoptDirectory(source.Directory)
 	}
 	return err

@@ -53,13 +53,13 @@ func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.C
 		return nil, checker.Err()
 	}
 	claims := auth.NewClaims(auth.RoleJoin, join.Identity.String(), "", s.readLedgerTime(), cmp.Or(lifetime, defaultJoinLifetime))
-	claims.Join = join
+	claims.ID, claims.Join = deriveTokenID(ctx, claims.Subject), join
 	token, err := current.SignToken(claims)
 	if err != nil {
 		return nil, err
 	}
-	err = s.updateSetting(ctx, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func([]byte) ([]byte, error) {
-		return []byte(unusedJoinToken), nil
+	err = s.updateSetting(ctx, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
+		return []byte(cmp.Or(string(value), unusedJoinToken)), nil
 	})
 	return &umbrav1.CreateJoinTokenResponse{Token: token, Id: claims.ID, ExpiresAt: timestamppb.New(claims.ExpiresAt.Time)}, err
 }
@@ -115,7 +115,7 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 	if !request.Force && !slices.ContainsFunc(s.collectRenewals(ctx), func(renewal *serverpb.Renewal) bool { return renewal.Node == identity.String() }) {
 		return nil, status.Errorf(codes.NotFound, "no running server has heard from %s; force the revocation if the name is right", identity)
 	}
-	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(identity.String()), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, identity.String()), func(edited directory.Directory) error {
 		edited.RevokedNodes[identity.String()] = edited.Revision
 		return nil
 	})

@@ -38,6 +38,8 @@ type account struct {
 	share         *ledgerpb.Quota
 	held, waiting *ledgerpb.Quota
 	usage         *storepb.Usage
+	// sequence is the shard's at the read.
+	sequence uint64
 }
 
 // listDimensions returns the fields of quota that are divided among shards.
@@ -57,8 +59,8 @@ func formatQuotaKey(tenant string) string { return quotaKeyPrefix + strconv.Quot
 // readTotalQuota returns the tenant's own cluster-wide quota. It is never nil.
 func (s *Server) readTotalQuota(ctx context.Context, tenant string) (*ledgerpb.Quota, error) {
 	setting, err := s.readSetting(ctx, formatQuotaKey(tenant))
-	total := &ledgerpb.Quota{}
-	return total, cmp.Or(err, proto.Unmarshal(setting.Value, total))
+	total := &ledgerpb.Quota{Tenant: tenant}
+	return total, cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(setting.Value, total))
 }
 
 func (s *Server) listTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error) {
@@ -78,7 +80,7 @@ func (s *Server) readAccounts(ctx context.Context, tenant string, shardCount uin
 		if err != nil {
 			return err
 		}
-		read := account{share: &ledgerpb.Quota{}, held: result.Held, waiting: result.Waiting}
+		read := account{share: &ledgerpb.Quota{}, held: result.Held, waiting: result.Waiting, sequence: result.Sequence}
 		if len(result.Quotas) > 0 {
 			read.share = result.Quotas[0]
 		}
@@ -88,6 +90,15 @@ func (s *Server) readAccounts(ctx context.Context, tenant string, shardCount uin
 		accounts[shard] = read
 		return nil
 	})
+}
+
+// readEscrow reads the tenant's accounts, and then its own quota. In that order,
+// a share that is derived from the quota replaces none that was derived from a later one.
+func (s *Server) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []account, own *ledgerpb.Quota, err error) {
+	if accounts, err = s.readAccounts(ctx, tenant, shardCount); err == nil {
+		own, err = s.readTotalQuota(ctx, tenant)
+	}
+	return accounts, own, err
 }
 
 // divideAmount splits total among shards. Each keeps what it holds; waiting
@@ -148,23 +159,24 @@ func computeShares(total *ledgerpb.Quota, accounts []account, isRaising bool) []
 	return shares
 }
 
-// rebalanceQuota runs both steps for a tenant that has the quota own, and reports
-// whether the even shares of the default would now do as well. The caller holds policyMutex.
-func (s *Server) rebalanceQuota(ctx context.Context, own *ledgerpb.Quota, shardCount uint32) (isDefault bool, err error) {
-	if shardCount == 1 {
-		return false, s.setShare(ctx, 0, own)
-	}
+// rebalanceQuota runs both steps for a tenant that has a total, and reports whether
+// the even shares of the default would now do as well. The caller holds policyMutex.
+func (s *Server) rebalanceQuota(ctx context.Context, tenant string, shardCount uint32) (isDefault bool, err error) {
 	policy, err := s.readPolicy(ctx, 0)
 	if err != nil {
 		return false, err
 	}
-	total := planner.AddQuotaDefaults(own, policy)
-	isDefault = proto.Equal(own, &ledgerpb.Quota{Tenant: own.Tenant})
+	isDefault = true
 	for _, isRaising := range []bool{false, true} {
-		accounts, err := s.readAccounts(ctx, own.Tenant, shardCount)
+		accounts, own, err := s.readEscrow(ctx, tenant, shardCount)
 		if err != nil {
 			return false, err
 		}
+		if shardCount == 1 {
+			return false, s.setShare(ctx, 0, accounts[0], own)
+		}
+		total := planner.AddQuotaDefaults(own, policy)
+		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
 		stored := make([]*ledgerpb.Quota, shardCount)
 		for shard := range accounts {
 			stored[shard], accounts[shard].share = accounts[shard].share, addEvenShares(accounts[shard].share, policy)
@@ -176,7 +188,7 @@ func (s *Server) rebalanceQuota(ctx context.Context, own *ledgerpb.Quota, shardC
 			if shares[shard].Weight, shares[shard].Total = own.Weight, own; proto.Equal(shares[shard], stored[shard]) {
 				return nil
 			}
-			return s.setShare(ctx, shard, shares[shard])
+			return s.setShare(ctx, shard, accounts[shard], shares[shard])
 		}); err != nil {
 			return false, err
 		}
@@ -184,9 +196,14 @@ func (s *Server) rebalanceQuota(ctx context.Context, own *ledgerpb.Quota, shardC
 	return isDefault, nil
 }
 
-func (s *Server) setShare(ctx context.Context, shard uint32, share *ledgerpb.Quota) error {
-	_, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: share}})
+// setShare fails with codes.Aborted if the share has changed since the read of position.
+func (s *Server) setShare(ctx context.Context, shard uint32, position account, share *ledgerpb.Quota) error {
+	_, err := s.execute(ctx, shard, newShareCommand(position.sequence, share))
 	return err
+}
+
+func newShareCommand(readSequence uint64, share *ledgerpb.Quota) *ledgerpb.Command {
+	return &ledgerpb.Command{ReadSequence: &readSequence, Kind: &ledgerpb.Command_SetQuota{SetQuota: share}}
 }
 
 // addEvenShares returns the limits that a shard enforces when it has share.
@@ -204,10 +221,20 @@ func isIdle(position account) bool {
 
 // releaseShares returns a tenant whose shares are even to the default. The caller holds policyMutex.
 func (s *Server) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
-	if err := forEachShard(shardCount, func(shard uint32) error { return s.setShare(ctx, shard, &ledgerpb.Quota{Tenant: tenant}) }); err != nil {
+	accounts, own, err := s.readEscrow(ctx, tenant, shardCount)
+	empty := &ledgerpb.Quota{Tenant: tenant}
+	if err != nil || !proto.Equal(own, empty) {
 		return err
 	}
-	return s.updateSetting(ctx, nil, formatQuotaKey(tenant), func([]byte) ([]byte, error) { return nil, nil })
+	if err := forEachShard(shardCount, func(shard uint32) error { return s.setShare(ctx, shard, accounts[shard], empty) }); err != nil {
+		return err
+	}
+	return s.updateSetting(ctx, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+		if err := proto.Unmarshal(value, own); err != nil || !proto.Equal(own, empty) {
+			return value, err
+		}
+		return nil, nil
+	})
 }
 
 // changeQuota stores total, and divides it. The caller holds policyMutex.
@@ -215,7 +242,7 @@ func (s *Server) changeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, t
 	if err := s.updateSetting(ctx, audit, formatQuotaKey(total.Tenant), func([]byte) ([]byte, error) { return proto.Marshal(total) }); err != nil {
 		return err
 	}
-	_, err := s.rebalanceQuota(ctx, total, s.loadView().shardCount)
+	_, err := s.rebalanceQuota(ctx, total.Tenant, s.loadView().shardCount)
 	return err
 }
 
@@ -229,9 +256,10 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 	if int(current.shardCount) == len(current.Shards) {
 		return nil
 	}
+	read, readErr := s.query(ctx, current.shardCount, &shardpb.Query{})
 	totals, err := s.listTotalQuotas(ctx)
 	policy, policyErr := s.readPolicy(ctx, 0)
-	if err := cmp.Or(err, policyErr, s.copyPolicy(ctx, current.shardCount+1)); err != nil {
+	if err := cmp.Or(readErr, err, policyErr, s.copyPolicy(ctx, current.shardCount+1)); err != nil {
 		return err
 	}
 	var commands []*ledgerpb.Command
@@ -241,7 +269,7 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 		for _, dimension := range listDimensions(share) {
 			*dimension = min(*dimension, 1)
 		}
-		commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: share}})
+		commands = append(commands, newShareCommand(read.Sequence, share))
 	}
 	return s.executeAll(ctx, current.shardCount, commands)
 }
@@ -291,17 +319,16 @@ func (b *escrowBalancer) selectTenants(ctx context.Context) ([]string, error) {
 
 func (b *escrowBalancer) visitTenant(ctx context.Context, tenant string) error {
 	// The total comes first, so that every share has one and stays in the rotation.
-	own := &ledgerpb.Quota{Tenant: tenant}
 	if err := b.updateSetting(ctx, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
 		if len(value) == 0 {
-			return proto.Marshal(own)
+			return proto.Marshal(&ledgerpb.Quota{Tenant: tenant})
 		}
-		return value, proto.Unmarshal(value, own)
+		return value, nil
 	}); err != nil {
 		return err
 	}
 	shardCount := b.loadView().shardCount
-	isDefault, err := b.rebalanceQuota(ctx, own, shardCount)
+	isDefault, err := b.rebalanceQuota(ctx, tenant, shardCount)
 	if err != nil || !isDefault {
 		return err
 	}

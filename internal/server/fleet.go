@@ -105,5 +105,5 @@ func (s *fleetService) setDraining(ctx context.Context, cell string, draining bo
 }
 
 func newDrainCommand(ctx context.Context, cell string, draining bool) *ledgerpb.Command {
-	return &ledgerpb.Command{Audit: getCaller(ctx).newAuditRecord(cell), Kind: &ledgerpb.Command_Drain{Drain: &ledgerpb.DrainCommand{Cell: cell, Draining: draining}}}
+	return &ledgerpb.Command{Audit: newOperatorAudit(ctx, cell), Kind: &ledgerpb.Command_Drain{Drain: &ledgerpb.DrainCommand{Cell: cell, Draining: draining}}}
 }

@@ -98,7 +98,7 @@ func (s *clusterService) AddPlatform(ctx context.Context, request *umbrav1.AddPl
 	if checker.CheckName("platform", request.Platform); checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	current, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Platform), func(edited directory.Directory) error {
+	current, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
 		return addPlatform(edited, request.Platform, request.Shard)
 	})
 	if err != nil {
@@ -129,7 +129,6 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 	if err != nil {
 		return nil, err
 	}
-	origin := getCaller(ctx)
 	var commands []*ledgerpb.Command
 	for _, cell := range cells {
 		name := cell.Record.Name
@@ -137,12 +136,12 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
 			return nil, status.Errorf(codes.FailedPrecondition, "cell %s is connected, with %d jobs and %d copies; drain the platform and stop its agents first", name, cell.JobCount, cell.ObjectCount)
 		}
-		commands = append(commands, &ledgerpb.Command{Audit: origin.newAuditRecord(name), Kind: &ledgerpb.Command_RetireCell{RetireCell: name}})
+		commands = append(commands, &ledgerpb.Command{Audit: newOperatorAudit(ctx, "cell "+name), Kind: &ledgerpb.Command_RetireCell{RetireCell: name}})
 	}
 	if err := s.executeAll(ctx, shard, commands); err != nil {
 		return nil, err
 	}
-	_, err = s.updateDirectory(ctx, origin.newAuditRecord(request.Platform), func(edited directory.Directory) error {
+	_, err = s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
 		delete(edited.Platforms, request.Platform)
 		return nil
 	})

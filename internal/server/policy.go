@@ -35,7 +35,7 @@ func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.Updat
 	if _, err := convert.MergePolicy(&ledgerpb.Policy{}, request.Policy); err != nil {
 		return nil, err
 	}
-	audit := getCaller(ctx).newAuditRecord(protojson.MarshalOptions{}.Format(request.Policy))
+	audit := newOperatorAudit(ctx, protojson.MarshalOptions{}.Format(request.Policy))
 	policy, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Policy: request.Policy})
 	if err != nil {
 		return nil, err
@@ -54,9 +54,11 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	return resolved
 }
 
+var policyQuery = &shardpb.Query{Kind: &shardpb.Query_Policy{Policy: true}}
+
 // readPolicy never returns a nil policy.
 func (s *Server) readPolicy(ctx context.Context, shard uint32) (*ledgerpb.Policy, error) {
-	result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Policy{Policy: true}})
+	result, err := s.query(ctx, shard, policyQuery)
 	return cmp.Or(result.GetPolicy(), &ledgerpb.Policy{}), err
 }
 
@@ -76,18 +78,24 @@ func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.Cha
 	if s.listLedGroups()[0] == nil {
 		return nil, status.Errorf(codes.Unavailable, "server %s does not lead shard 0", s.name)
 	}
+	for {
+		// A conflict comes from a deposed leader's write, or from a write that a failover repeated.
+		if policy, err := s.applyPolicyChange(ctx, request); status.Code(err) != codes.Aborted {
+			return policy, err
+		}
+	}
+}
+
+// applyPolicyChange requires policyMutex.
+func (s *Server) applyPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
 	switch {
 	case request.Quota != nil:
 		return &ledgerpb.Policy{}, s.changeQuota(ctx, request.Audit, request.Quota)
 	case request.Policy != nil:
-		policy, err := s.readPolicy(ctx, 0)
+		policy, err := s.updatePolicy(ctx, 0, request.Audit, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
+			return convert.MergePolicy(stored, request.Policy)
+		})
 		if err != nil {
-			return nil, err
-		}
-		if policy, err = convert.MergePolicy(policy, request.Policy); err != nil {
-			return nil, err
-		}
-		if _, err := s.execute(ctx, 0, &ledgerpb.Command{Audit: request.Audit, Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}); err != nil {
 			return nil, err
 		}
 		return policy, s.copyPolicy(ctx, s.loadView().shardCount)
@@ -96,21 +104,33 @@ func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.Cha
 	}
 }
 
-// copyPolicy gives the policy of shard 0 to each shard below shardCount. The caller holds policyMutex.
-func (s *Server) copyPolicy(ctx context.Context, shardCount uint32) error {
-	expected, err := s.readPolicy(ctx, 0)
+// updatePolicy replaces the policy of shard with the result of edit, which it
+// returns. It fails with codes.Aborted if the policy changes in between.
+func (s *Server) updatePolicy(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, edit func(*ledgerpb.Policy) (*ledgerpb.Policy, error)) (*ledgerpb.Policy, error) {
+	read, err := s.query(ctx, shard, policyQuery)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	expected = proto.CloneOf(expected)
-	if count := len(s.loadView().Shards); count > 1 {
-		expected.ShardCount = uint32(count)
+	stored := cmp.Or(read.Policy, &ledgerpb.Policy{})
+	policy, err := edit(stored)
+	if err == nil && (audit != nil || !proto.Equal(policy, stored)) {
+		_, err = s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, ReadSequence: &read.Sequence, Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}})
 	}
+	return policy, err
+}
+
+// copyPolicy gives the policy of shard 0 to each shard below shardCount. It reads
+// each copy before the original, so no copy moves backward. The caller holds policyMutex.
+func (s *Server) copyPolicy(ctx context.Context, shardCount uint32) error {
 	return forEachShard(shardCount, func(shard uint32) error {
-		actual, err := s.readPolicy(ctx, shard)
-		if err == nil && !proto.Equal(actual, expected) {
-			_, err = s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: expected}})
-		}
+		_, err := s.updatePolicy(ctx, shard, nil, func(*ledgerpb.Policy) (*ledgerpb.Policy, error) {
+			original, err := s.readPolicy(ctx, 0)
+			policy := proto.CloneOf(original)
+			if count := len(s.loadView().Shards); count > 1 {
+				policy.ShardCount = uint32(count)
+			}
+			return policy, err
+		})
 		return err
 	})
 }

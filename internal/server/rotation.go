@@ -86,7 +86,7 @@ func (s *clusterService) RotateAuthority(ctx context.Context, request *umbrav1.R
 	if step < umbrav1.RotationStep_ROTATION_STEP_TRUST || step > umbrav1.RotationStep_ROTATION_STEP_FINISH {
 		return nil, status.Error(codes.InvalidArgument, "step must be trust, sign or finish")
 	}
-	current, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(step.String()), func(edited directory.Directory) error {
+	current, err := s.updateDirectory(ctx, newOperatorAudit(ctx, step.String()), func(edited directory.Directory) error {
 		completed := findRotationStep(edited)
 		if completed == step%umbrav1.RotationStep_ROTATION_STEP_FINISH {
 			return nil

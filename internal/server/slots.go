@@ -35,7 +35,7 @@ const importPageSize = 250
 
 func (s *clusterService) RebalanceSlots(ctx context.Context, _ *umbrav1.RebalanceSlotsRequest) (*umbrav1.RebalanceSlotsResponse, error) {
 	response := &umbrav1.RebalanceSlotsResponse{}
-	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(""), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, ""), func(edited directory.Directory) error {
 		edited.RebalanceSlots()
 		response.MovingSlotCount, response.DirectoryRevision = edited.CountMovingSlots(), edited.Revision
 		return nil

@@ -16,7 +16,7 @@ func (s *tokenService) RotateTokenKey(ctx context.Context, request *umbrav1.Rota
 	if request.Step != umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && request.Step != umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH {
 		return nil, status.Error(codes.InvalidArgument, "step must be begin or finish")
 	}
-	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(request.Step.String()), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Step.String()), func(edited directory.Directory) error {
 		isRotating := len(edited.RetiringTokenKey) > 0
 		switch {
 		case request.Step == umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN && !isRotating:

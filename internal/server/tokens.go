@@ -3,6 +3,8 @@ package server
 import (
 	"cmp"
 	"context"
+	"encoding/base32"
+	"fmt"
 	"maps"
 	"regexp"
 	"strings"
@@ -93,13 +95,37 @@ func (s *tokenService) CreateToken(ctx context.Context, request *umbrav1.CreateT
 		return nil, err
 	}
 	claims := auth.NewClaims(role, cmp.Or(request.Name, request.Tenant, string(role)), request.Tenant, s.readLedgerTime(), lifetime)
-	token, err := s.loadView().SignToken(claims)
-	if err != nil {
+	claims.ID = deriveTokenID(ctx, fmt.Sprintf("%s %q %q %v", role, claims.Subject, claims.Tenant, lifetime))
+	return s.issueToken(ctx, claims)
+}
+
+// deriveTokenID returns the same ID for all attempts of the call that creates the described token.
+func deriveTokenID(ctx context.Context, description string) string {
+	digest := hashCall(ctx, description)
+	return base32.NewEncoding(tokenIDAlphabet).EncodeToString(digest[:10])
+}
+
+// issueToken records and signs claims. If an earlier attempt has recorded claims.ID, it signs that token again.
+func (s *tokenService) issueToken(ctx context.Context, claims *auth.Claims) (*umbrav1.CreateTokenResponse, error) {
+	current := s.loadView()
+	claims.KeyGeneration = current.TokenKeyGeneration
+	info := describeToken(claims)
+	audit := getCaller(ctx).newAuditRecord(string(claims.Role) + " " + claims.Subject + ", token " + claims.ID)
+	if err := s.updateSetting(ctx, audit, tokenKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
+		if len(value) == 0 {
+			return proto.Marshal(info)
+		}
+		return value, proto.Unmarshal(value, info)
+	}); err != nil {
 		return nil, err
 	}
-	info := describeToken(claims)
-	audit := getCaller(ctx).newAuditRecord(string(role) + " " + claims.Subject + ", token " + claims.ID)
-	err = s.updateSetting(ctx, audit, tokenKeyPrefix+claims.ID, func([]byte) ([]byte, error) { return proto.Marshal(info) })
+	if info.KeyGeneration != claims.KeyGeneration {
+		return nil, status.Errorf(codes.AlreadyExists, "an earlier attempt of this call created token %s with another token key; make a new call", claims.ID)
+	}
+	if claims.IssuedAt.Time = info.CreatedAt.AsTime(); claims.ExpiresAt != nil {
+		claims.ExpiresAt.Time = info.ExpiresAt.AsTime()
+	}
+	token, err := current.SignToken(claims)
 	return &umbrav1.CreateTokenResponse{Token: token, Info: info}, err
 }
 
@@ -152,7 +178,7 @@ func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeT
 	if err := reads.Wait(); err != nil {
 		return nil, err
 	}
-	_, err := s.updateDirectory(ctx, getCaller(ctx).newAuditRecord(strings.Join(ids, ",")), func(edited directory.Directory) error {
+	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, strings.Join(ids, ",")), func(edited directory.Directory) error {
 		// A revocation outlasts its token's expiry by a day, for a server whose clock is behind.
 		forgetBefore := s.readLedgerTime().Add(-24 * time.Hour).Unix()
 		maps.DeleteFunc(edited.RevokedTokens, func(_ string, expiresAt int64) bool { return expiresAt != 0 && expiresAt < forgetBefore })

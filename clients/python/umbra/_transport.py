@@ -5,6 +5,7 @@ import random
 import ssl
 import struct
 import time
+import uuid
 from collections import deque
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -137,7 +138,11 @@ class Transport:
         silence_timeout: float = 2,
     ) -> Message:
         """Like call, and also retry with a new request while handle_response raises a retryable UmbraError."""
-        headers = {"Authorization": self._authorization, "Content-Type": "application/json"}
+        headers = {
+            "Authorization": self._authorization,
+            "Content-Type": "application/json",
+            "Idempotency-Key": str(uuid.uuid4()),
+        }
 
         def attempt(server: Server, timeout: float) -> Iterator[Message]:
             with server.post(method, headers, encode_message(get_request()), timeout) as response:

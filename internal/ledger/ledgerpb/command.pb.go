@@ -35,7 +35,7 @@ const (
 	Refusal_REFUSAL_WRONG_STATE Refusal = 3
 	// The reporting instance is fenced and must stop.
 	Refusal_REFUSAL_STALE_EPOCH Refusal = 4
-	// The move attempt or the setting revision is not the current one.
+	// The move attempt, the setting revision or the read sequence is not the current one.
 	Refusal_REFUSAL_CONFLICT Refusal = 5
 	// The receipts do not amount to the required copies; replicate again.
 	Refusal_REFUSAL_INSUFFICIENT_COPIES Refusal = 6
@@ -111,6 +111,8 @@ type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Recorded with the command's first transaction.
 	Audit *AuditRecord `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	// If set, set_policy and set_quota are refused once the record that they replace is newer than this sequence.
+	ReadSequence *uint64 `protobuf:"varint,30,opt,name=read_sequence,json=readSequence,proto3,oneof" json:"read_sequence,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -128,6 +130,7 @@ type Command struct {
 	//	*Command_Artifact
 	//	*Command_RetireCell
 	//	*Command_FinishRestore
+	//	*Command_Refuse
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -168,6 +171,13 @@ func (x *Command) GetAudit() *AuditRecord {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Command) GetReadSequence() uint64 {
+	if x != nil && x.ReadSequence != nil {
+		return *x.ReadSequence
+	}
+	return 0
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -312,6 +322,15 @@ func (x *Command) GetFinishRestore() *FinishRestoreCommand {
 	return nil
 }
 
+func (x *Command) GetRefuse() Refusal {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Refuse); ok {
+			return x.Refuse
+		}
+	}
+	return Refusal_REFUSAL_NONE
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -378,6 +397,11 @@ type Command_FinishRestore struct {
 	FinishRestore *FinishRestoreCommand `protobuf:"bytes,16,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Command_Refuse struct {
+	// Makes this the outcome of the call in audit, unless that has one.
+	Refuse Refusal `protobuf:"varint,31,opt,name=refuse,proto3,enum=umbra.ledger.Refusal,oneof"`
+}
+
 func (*Command_Submit) isCommand_Kind() {}
 
 func (*Command_Plan) isCommand_Kind() {}
@@ -407,6 +431,8 @@ func (*Command_Artifact) isCommand_Kind() {}
 func (*Command_RetireCell) isCommand_Kind() {}
 
 func (*Command_FinishRestore) isCommand_Kind() {}
+
+func (*Command_Refuse) isCommand_Kind() {}
 
 // TaskKey identifies a task to its tenant.
 type TaskKey struct {
@@ -887,7 +913,9 @@ type ArtifactCommand struct {
 	//	*ArtifactCommand_Commit
 	//	*ArtifactCommand_PinUntil
 	//	*ArtifactCommand_Delete
-	Kind          isArtifactCommand_Kind `protobuf_oneof:"kind"`
+	Kind isArtifactCommand_Kind `protobuf_oneof:"kind"`
+	// As AuditRecord.call_id, among the tenant's calls.
+	CallId        uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -977,6 +1005,13 @@ func (x *ArtifactCommand) GetDelete() bool {
 		}
 	}
 	return false
+}
+
+func (x *ArtifactCommand) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
 }
 
 type isArtifactCommand_Kind interface {
@@ -1120,8 +1155,10 @@ type Result struct {
 	Refusal Refusal                `protobuf:"varint,1,opt,name=refusal,proto3,enum=umbra.ledger.Refusal" json:"refusal,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// For plan and explain, an uncommitted record with the prospective decision.
-	Task          *Task   `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
-	Object        *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	Task   *Task   `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
+	Object *Object `protobuf:"bytes,4,opt,name=object,proto3" json:"object,omitempty"`
+	// An earlier command with the same call ID succeeded, so this one changed nothing.
+	Repeated      bool `protobuf:"varint,5,opt,name=repeated,proto3" json:"repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,13 +1221,21 @@ func (x *Result) GetObject() *Object {
 	return nil
 }
 
+func (x *Result) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
 var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xfe\x06\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xeb\a\n" +
 	"\aCommand\x12/\n" +
-	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x125\n" +
+	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
+	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -1208,8 +1253,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\bartifact\x18\x0e \x01(\v2\x1d.umbra.ledger.ArtifactCommandH\x00R\bartifact\x12!\n" +
 	"\vretire_cell\x18\x0f \x01(\tH\x00R\n" +
 	"retireCell\x12K\n" +
-	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestoreB\x06\n" +
-	"\x04kind\"@\n" +
+	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestore\x12/\n" +
+	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuseB\x06\n" +
+	"\x04kindB\x10\n" +
+	"\x0e_read_sequence\"@\n" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1244,14 +1291,15 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x14FinishRestoreCommand\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"D\n" +
 	"\x0fSettingsCommand\x121\n" +
-	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\xee\x01\n" +
+	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\x87\x02\n" +
 	"\x0fArtifactCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x126\n" +
 	"\x06create\x18\x03 \x01(\v2\x1c.umbra.ledger.CreateArtifactH\x00R\x06create\x126\n" +
 	"\x06commit\x18\x04 \x01(\v2\x1c.umbra.ledger.CommitArtifactH\x00R\x06commit\x12\x1d\n" +
 	"\tpin_until\x18\x05 \x01(\x03H\x00R\bpinUntil\x12\x18\n" +
-	"\x06delete\x18\x06 \x01(\bH\x00R\x06deleteB\x06\n" +
+	"\x06delete\x18\x06 \x01(\bH\x00R\x06delete\x12\x17\n" +
+	"\acall_id\x18\a \x01(\x06R\x06callIdB\x06\n" +
 	"\x04kind\"G\n" +
 	"\x0eCreateArtifact\x12\x1d\n" +
 	"\n" +
@@ -1259,12 +1307,13 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
-	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xa9\x01\n" +
+	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xc5\x01\n" +
 	"\x06Result\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
-	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object*\x9c\x02\n" +
+	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated*\x9c\x02\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1338,24 +1387,25 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	18, // 12: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
 	10, // 13: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
 	8,  // 14: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
-	19, // 15: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	2,  // 16: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	6,  // 17: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	20, // 18: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	21, // 19: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	22, // 20: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	11, // 21: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	12, // 22: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	23, // 23: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	24, // 24: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 25: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	25, // 26: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	26, // 27: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	0,  // 15: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
+	19, // 16: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	2,  // 17: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	6,  // 18: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	20, // 19: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	21, // 20: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	22, // 21: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	11, // 22: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	12, // 23: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	23, // 24: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	24, // 25: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 26: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	25, // 27: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	26, // 28: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1381,6 +1431,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_Artifact)(nil),
 		(*Command_RetireCell)(nil),
 		(*Command_FinishRestore)(nil),
+		(*Command_Refuse)(nil),
 	}
 	file_ledger_ledgerpb_command_proto_msgTypes[2].OneofWrappers = []any{}
 	file_ledger_ledgerpb_command_proto_msgTypes[9].OneofWrappers = []any{

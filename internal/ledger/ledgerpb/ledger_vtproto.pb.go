@@ -5,6 +5,7 @@
 package ledgerpb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	v1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
@@ -1872,6 +1873,12 @@ func (m *AuditRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Target) > 0 {
 		i -= len(m.Target)
 		copy(dAtA[i:], m.Target)
@@ -2712,6 +2719,9 @@ func (m *AuditRecord) SizeVT() (n int) {
 	l = len(m.Target)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7905,6 +7915,16 @@ func (m *AuditRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Target = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
+			}
+			m.CallId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

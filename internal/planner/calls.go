@@ -1,0 +1,85 @@
+package planner
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Clients and servers resend a call, and an abandoned attempt may arrive after a
+// later call that it would undo. The ledger therefore records the outcome of each
+// command that has a call ID, in the transaction that carries its effect.
+//
+// The records are hashed into buckets. A bucket is a setting that holds its last
+// callsPerBucket records, so nothing needs to expire. Each tenant has its own
+// buckets, and cannot displace the records of the operators or of another tenant.
+const (
+	callsPerBucket      = 64
+	operatorBucketCount = 1024
+	tenantBucketCount   = 64
+	// callRecordBytes is a call ID and a ledgerpb.Refusal.
+	callRecordBytes = 8 + 1
+)
+
+// callKey locates the record of a call. Its id is 0 if the command needs none.
+type callKey struct {
+	id     uint64
+	bucket string
+}
+
+func getCallKey(command *ledgerpb.Command) callKey {
+	if id := command.GetArtifact().GetCallId(); id != 0 {
+		return callKey{id, fmt.Sprintf("calls/tenant/%q/%d", command.GetArtifact().Tenant, id%tenantBucketCount)}
+	}
+	if id := command.Audit.GetCallId(); id != 0 {
+		return callKey{id, fmt.Sprintf("calls/operator/%d", id%operatorBucketCount)}
+	}
+	return callKey{}
+}
+
+// executeOnce runs command, unless an earlier attempt of its call has had a final outcome.
+func (p *Planner) executeOnce(now int64, command *ledgerpb.Command, key callKey) *ledgerpb.Result {
+	for record := range slices.Chunk(p.state.Setting(key.bucket).GetValue(), callRecordBytes) {
+		if binary.BigEndian.Uint64(record) == key.id {
+			return p.answerRepeatedCall(command, ledgerpb.Refusal(record[callRecordBytes-1]))
+		}
+	}
+	p.callBucket = p.appendCallRecord(key, ledgerpb.Refusal_REFUSAL_NONE)
+	result := p.executeCommand(now, command)
+	if p.callBucket != nil && isFinalOutcome(result.Refusal) {
+		// The command changed nothing, and must change nothing in a later state either.
+		p.callBucket, p.audit = p.appendCallRecord(key, result.Refusal), nil
+		result = p.commitResult(p.newTransaction(now), result)
+	}
+	p.callBucket = nil
+	return result
+}
+
+// isFinalOutcome reports whether nobody retries a command that ended with refusal.
+func isFinalOutcome(refusal ledgerpb.Refusal) bool {
+	return refusal == ledgerpb.Refusal_REFUSAL_NONE || refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND ||
+		refusal == ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS || refusal == ledgerpb.Refusal_REFUSAL_WRONG_STATE
+}
+
+// appendCallRecord returns the call's bucket as the next transaction must write it.
+func (p *Planner) appendCallRecord(key callKey, refusal ledgerpb.Refusal) *ledgerpb.Setting {
+	records := p.state.Setting(key.bucket).GetValue()
+	records = slices.Clone(records[max(0, len(records)-(callsPerBucket-1)*callRecordBytes):])
+	records = append(binary.BigEndian.AppendUint64(records, key.id), byte(refusal))
+	return &ledgerpb.Setting{Key: key.bucket, Value: records, Revision: p.state.Sequence() + 1}
+}
+
+func (p *Planner) answerRepeatedCall(command *ledgerpb.Command, refusal ledgerpb.Refusal) *ledgerpb.Result {
+	if refusal != ledgerpb.Refusal_REFUSAL_NONE {
+		return refuse(refusal, "an earlier attempt of this call was refused; make a new call to learn the present reason")
+	}
+	result := &ledgerpb.Result{Repeated: true}
+	if artifact := command.GetArtifact(); artifact.GetCreate() != nil {
+		if result.Object = p.state.FindArtifact(artifact.Tenant, artifact.Name); result.Object.GetDigest() != artifact.GetCreate().Digest {
+			return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q was deleted after this call created it", artifact.Name)
+		}
+	}
+	return result
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"path"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// finalRefusals maps the errors after which a client does not retry, and which a later state may lift.
+var finalRefusals = map[codes.Code]ledgerpb.Refusal{
+	codes.NotFound:           ledgerpb.Refusal_REFUSAL_NOT_FOUND,
+	codes.AlreadyExists:      ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
+	codes.FailedPrecondition: ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+}
+
+// hashCall returns a digest that all attempts of the call of ctx share, for its
+// write to target. Without an idempotency key it is random, which still
+// identifies the attempts that this server makes.
+func hashCall(ctx context.Context, target string) [sha256.Size]byte {
+	keys := metadata.ValueFromIncomingContext(ctx, client.IdempotencyKeyHeader)
+	if len(keys) == 0 || keys[0] == "" {
+		keys = []string{rand.Text()}
+	}
+	origin := getCaller(ctx)
+	return sha256.Sum256(fmt.Appendf(nil, "%q", []string{origin.claims.ID, keys[0], origin.method, target}))
+}
+
+// deriveCallID returns the ID by which a shard executes the call's write to target at most once. It is never 0.
+func deriveCallID(ctx context.Context, target string) uint64 {
+	digest := hashCall(ctx, target)
+	return max(1, binary.BigEndian.Uint64(digest[:]))
+}
+
+// newAuditRecord returns the record of a write that is harmless to repeat at any
+// time. It is nil for a tenant, whose own actions are its tasks' history.
+func (c *caller) newAuditRecord(target string) *ledgerpb.AuditRecord {
+	if c.role == roleTenant {
+		return nil
+	}
+	return &ledgerpb.AuditRecord{Actor: fmt.Sprintf("%s (token %s)", c.claims.Subject, c.claims.ID), Action: path.Base(c.method), Target: target}
+}
+
+// newOperatorAudit returns the record of an operator's write, which then takes effect at most once.
+func newOperatorAudit(ctx context.Context, target string) *ledgerpb.AuditRecord {
+	audit := getCaller(ctx).newAuditRecord(target)
+	audit.CallId = deriveCallID(ctx, target)
+	return audit
+}
+
+// commitRefusal makes err, which this server found, the outcome of the call on
+// shard 0, so that no delayed attempt succeeds. It returns the call's outcome,
+// which is nil if an earlier attempt has succeeded.
+func (s *Server) commitRefusal(ctx context.Context, audit *ledgerpb.AuditRecord, err error) error {
+	refusal, isFinal := finalRefusals[status.Code(err)]
+	if !isFinal || audit.GetCallId() == 0 {
+		return err
+	}
+	if _, outcome := s.execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}}); status.Code(outcome) != status.Code(err) {
+		return outcome
+	}
+	return err
+}
