@@ -49,7 +49,10 @@ Task files (YAML, JSON, JSON Lines), client configurations, CA files, scenarios,
 rewritten as editors and spreadsheets save them, 228 variants in all. None was misread; each rejection named its cause.
 
 `systemd-analyze verify` accepts both units, and is now a test. Its exposure rating of the server's unit went from 7.9 to
-3.9. The units have still not run under systemd.
+3.9. Both units then ran unchanged under systemd 252 (Debian 12, Linux 6.1, in QEMU), installed as docs/operations.md says, with one server and one
+cell. Each job got its own cgroup. A counting job resumed from its checkpoint after `systemctl restart` of the agent, and again after a SIGKILL of it, and finished
+through a restart and a SIGKILL of the server. A job with 50 MB of memory wrote a file of 250 MB without being killed for its page cache. A job that allocated without
+bound was stopped by the polling at 55 MB, so the kernel's limit was set but not reached.
 
 The manual's commands were run from a clean clone, the long ones shortened. One failed: the 64-cell wave of
 [Running scenarios](../docs/scenario-runs.md), on a host whose load average had reached 640. Cells were fenced 12 times without a fault, and nine
