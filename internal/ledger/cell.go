@@ -103,8 +103,11 @@ func (c *Cell) countTask(task *ledgerpb.Task, sign int64) {
 	}
 }
 
-// rebuildTimeline recomputes the timeline from the records, restoring the steps that Trim discarded.
-func (c *Cell) rebuildTimeline() {
+// restoreTimeline recomputes the timeline from the records, if Trim has discarded the step that contains time.
+func (c *Cell) restoreTimeline(time int64) {
+	if time >= c.Timeline.Start() {
+		return
+	}
 	c.Timeline = timeline.New()
 	c.Timeline.SetLimits(ComputeCustomerLimits(c.Record))
 	for task := range c.Tasks() {

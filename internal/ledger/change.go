@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -71,7 +72,7 @@ func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
 }
 
 // Revert undoes change, which must be the latest one that is still in effect,
-// and returns the inverse change.
+// and returns the inverse change. Call RestoreTimelines before reading a timeline again.
 func (s *State) Revert(change *Change) *Change {
 	inverse := &Change{
 		Tasks:    invert(change.Tasks),
@@ -88,9 +89,15 @@ func (s *State) Revert(change *Change) *Change {
 		}
 	}
 	s.sequence, s.time = change.previousSequence, change.previousTime
-	// Time moves back, so the timelines that Apply trimmed need their earlier steps again.
-	s.visitBudgetedCells(inverse, (*Cell).rebuildTimeline)
 	return inverse
+}
+
+// RestoreTimelines makes every timeline exact from time on, which is at least the state's time.
+// Revert moves time back without restoring the trimmed steps, because that reads every task of a cell.
+func (s *State) RestoreTimelines(time int64) {
+	for cell := range s.Cells("") {
+		cell.restoreTimeline(time)
+	}
 }
 
 func invert[R any](replacements []Replacement[R]) []Replacement[R] {
@@ -198,7 +205,9 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 		s.sortedCells.Set(record.Name, cell)
 	}
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
-	cell.Timeline.SetLimits(ComputeCustomerLimits(record))
+	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || !slices.Equal(old.Limits, record.Limits) {
+		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
+	}
 }
 
 func (s *State) countDurableCell(cell *ledgerpb.Cell, delta int) {

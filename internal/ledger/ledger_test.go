@@ -272,9 +272,25 @@ func TestRevertAndLoadReproduceAppliedState(t *testing.T) {
 
 		for index, change := range slices.Backward(changes) {
 			state.Revert(change)
+			state.RestoreTimelines(state.Time())
 			if actual := describeState(state); actual != descriptions[index] {
 				r.Fatalf("state after reverting change %d:\n%s\nexpected:\n%s", index, actual, descriptions[index])
 			}
 		}
 	})
+}
+
+func TestBudgetIsCheckedBeforeTheTimeOfARevertedChange(t *testing.T) {
+	f := newFixture(t)
+	change, err := f.Apply(&pb.Transaction{Sequence: f.Sequence() + 1, Time: 10_000, Tasks: []*pb.Task{newJob(f.Sequence()+1, "p0-c0", 10_000, 11_000, 600)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	readCount := f.ReadCount()
+	if f.Revert(change); f.ReadCount() != readCount {
+		t.Errorf("Revert read %d tasks, expected 0", f.ReadCount()-readCount)
+	}
+	if err := f.commit(func() { f.addJob("p0-c0", 2000, 3000, 600) }); !errors.Is(err, ErrOvercommitted) {
+		t.Errorf("error = %v, expected %v", err, ErrOvercommitted)
+	}
 }

@@ -24,8 +24,9 @@ import (
 
 // State is the live records of a shard. It is not safe for concurrent use.
 type State struct {
-	sequence uint64
-	time     int64
+	sequence  uint64
+	time      int64
+	readCount int64
 
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
@@ -64,7 +65,13 @@ func (s *State) Sequence() uint64 { return s.sequence }
 func (s *State) Time() int64 { return s.time }
 
 // Task returns the unfinished task with the given id, or nil.
-func (s *State) Task(id uint64) *ledgerpb.Task { return s.tasks.get(id) }
+func (s *State) Task(id uint64) *ledgerpb.Task {
+	s.readCount++
+	return s.tasks.get(id)
+}
+
+// ReadCount returns how many records Task and Cell.Tasks have returned, as a deterministic measure of work.
+func (s *State) ReadCount() int64 { return s.readCount }
 
 // FindTask returns the tenant's unfinished task with the given requestID, or nil.
 func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {

@@ -68,11 +68,7 @@ func (p *Planner) draftShedding(now int64, updates []limitUpdate) {
 		if update.plan, update.revisions = nil, nil; update.cell == nil || update.cell.TaskCount() == 0 {
 			continue
 		}
-		update.limits = ledger.ComputeCustomerLimits(update.record)
-		budget := &p.scratch.budget
-		budget.CopyFrom(&update.cell.Timeline, now)
-		budget.SetLimits(update.limits)
-		if _, found := budget.FindOvercommit(now); found {
+		if update.limits = ledger.ComputeCustomerLimits(update.record); !update.cell.Timeline.FitsLimits(update.limits, now) {
 			// Reading a cell's tasks fills the ledger's cache, so it cannot be concurrent.
 			update.plan = p.newCellPlan(now, update.cell)
 			overcommitted = append(overcommitted, update)

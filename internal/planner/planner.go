@@ -143,6 +143,7 @@ func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) prefetch.Sink {
 // applied every entry of earlier terms.
 func (p *Planner) BecomeLeader(now int64) {
 	p.leaderSince = max(now, p.state.Time())
+	p.state.RestoreTimelines(p.leaderSince)
 	p.custodian.becomeLeader(p.leaderSince)
 }
 

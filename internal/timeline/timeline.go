@@ -125,33 +125,59 @@ func (t *Timeline) Remove(start, end int64, load Load) { t.Add(start, end, Load{
 // SetLimits replaces the limits, which are in ascending order. The first one
 // also holds before its Start, and no limits means zero.
 func (t *Timeline) SetLimits(limits []Limit) {
-	if len(limits) == 0 {
-		limits = []Limit{{}}
-	}
-	merged := make([]Step, 0, len(t.steps)+len(limits))
-	steps, start := t.steps, t.steps[0].Start
-	for start != Forever {
-		for len(steps) > 1 && steps[1].Start <= start {
-			steps = steps[1:]
-		}
-		for len(limits) > 1 && limits[1].Start <= start {
-			limits = limits[1:]
-		}
-		step := Step{Start: start, Limit: limits[0].Load, Reserved: steps[0].Reserved}
-		if len(merged) == 0 || !haveEqualLoads(merged[len(merged)-1], step) {
-			merged = append(merged, step)
-		}
-		start = Forever
-		if len(steps) > 1 {
-			start = steps[1].Start
-		}
-		if len(limits) > 1 {
-			start = min(start, limits[1].Start)
+	for index, limit := range limits {
+		if index > 0 && limit.Start > t.steps[0].Start {
+			t.splitAt(limit.Start)
 		}
 	}
-	t.store(merged)
-	t.mayBeOvercommitted = true
+	steps, count := t.steps, 0
+	t.mayBeOvercommitted = false
+	for index := range steps {
+		step := &steps[index]
+		if limits = skipLimits(limits, step.Start); !step.Reserved.FitsIn(limits[0].Load) {
+			t.mayBeOvercommitted = true
+		}
+		if step.Limit = limits[0].Load; count == 0 || !haveEqualLoads(steps[count-1], *step) {
+			steps[count] = *step
+			count++
+		}
+	}
+	t.steps = steps[:count]
 }
+
+// FitsLimits reports whether SetLimits would leave no overcommit from the time from on.
+func (t *Timeline) FitsLimits(limits []Limit, from int64) bool {
+	steps := t.Steps(from)
+	for index := range steps {
+		step := &steps[index]
+		limits = skipLimits(limits, max(from, step.Start))
+		for limitIndex := range limits {
+			if limitIndex > 0 && index+1 < len(steps) && limits[limitIndex].Start >= steps[index+1].Start {
+				break
+			}
+			if !step.Reserved.FitsIn(limits[limitIndex].Load) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+var zeroLimits = []Limit{{}}
+
+// skipLimits returns limits from the one that holds at time. The result is not empty.
+func skipLimits(limits []Limit, time int64) []Limit {
+	if len(limits) == 0 {
+		return zeroLimits
+	}
+	for len(limits) > 1 && limits[1].Start <= time {
+		limits = limits[1:]
+	}
+	return limits
+}
+
+// Start returns the time from which the timeline is exact.
+func (t *Timeline) Start() int64 { return t.steps[0].Start }
 
 // Trim discards the steps that end at or before now.
 func (t *Timeline) Trim(now int64) {

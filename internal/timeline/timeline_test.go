@@ -78,6 +78,30 @@ func TestTimelineMatchesNaiveSteps(t *testing.T) {
 	}
 }
 
+func TestFitsLimitsPredictsAnOvercommit(t *testing.T) {
+	counts := map[bool]int{}
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		timeline, from := New(), random.Int64N(horizon)
+		for range 10 {
+			changeBoth(random, &timeline, &naiveTimeline{})
+		}
+		var limits []Limit
+		for start := random.Int64N(horizon); start < horizon+20; start += 1 + random.Int64N(horizon) {
+			limits = append(limits, Limit{start, drawLoad(random, 100)})
+		}
+		fits := timeline.FitsLimits(limits, from)
+		timeline.SetLimits(limits)
+		if _, found := timeline.FindOvercommit(from); fits == found {
+			t.Fatalf("seed %d: FitsLimits = %v, expected %v", seed, fits, !found)
+		}
+		counts[fits]++
+	}
+	if min(counts[false], counts[true]) < 100 {
+		t.Errorf("counts by result = %v, expected at least 100 of each", counts)
+	}
+}
+
 // findNaiveEnd returns when a rigid job that runs in every unit of time that fits it ends, or Forever.
 func findNaiveEnd(naive *naiveTimeline, demand *Demand) int64 {
 	remaining := demand.Work
