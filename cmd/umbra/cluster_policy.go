@@ -56,6 +56,11 @@ func newPolicyCommand() *cobra.Command {
 		update.ApprovalThresholdWatts = &watts
 		return err
 	})
+	command.Flags().Func("history-limit", "`size` of one tenant's finished tasks on a shard", func(text string) error {
+		byteCount, err := units.ParseBytes(text)
+		update.HistoryLimitBytes = &byteCount
+		return err
+	})
 	for _, setting := range listPolicyDurations(update) {
 		command.Flags().Func(setting.flagName, strings.ToLower(setting.label)+", as a `duration`", func(text string) error {
 			duration, err := units.ParseDuration(text)
@@ -90,6 +95,7 @@ func addPolicyRows(rows *table, policy *umbrav1.Policy) {
 		threshold = units.FormatWatts(watts)
 	}
 	rows.addField("Approval threshold", threshold)
+	rows.addField("History of a tenant on a shard", units.FormatBytes(policy.GetHistoryLimitBytes()))
 	for _, setting := range listPolicyDurations(policy) {
 		rows.addField(setting.label, units.FormatDuration((*setting.field).AsDuration()))
 	}

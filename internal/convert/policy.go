@@ -58,6 +58,9 @@ func MergePolicy(current *ledgerpb.Policy, update *umbrav1.Policy) (*ledgerpb.Po
 	if update.AdmissionPaused != nil {
 		merged.AdmissionPaused = *update.AdmissionPaused
 	}
+	if update.HistoryLimitBytes != nil {
+		merged.HistoryLimit = c.CheckRange("policy.history_limit_bytes", *update.HistoryLimitBytes, maxQuotaBytes)
+	}
 	if update.DefaultQuota != nil {
 		merged.DefaultQuota = c.ConvertQuota("policy.default_quota", "", update.DefaultQuota)
 	}
@@ -88,5 +91,6 @@ func ToAPIPolicy(policy *ledgerpb.Policy) *umbrav1.Policy {
 		CellTimeout:            toDuration(policy.CellTimeout),
 		PlatformTimeout:        toDuration(policy.PlatformTimeout),
 		DefaultQuota:           ToAPIQuota(policy.DefaultQuota),
+		HistoryLimitBytes:      new(policy.HistoryLimit),
 	}
 }

@@ -36,6 +36,11 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if command.MayHaveOtherOwner && p.state.IsReconciling() {
 		return refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
 	}
+	// The import of an existing request ID is never refused.
+	if p.fullTenants[command.Tenant] && (!command.HasOwner || command.ForwardTo == nil) {
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+			"the finished tasks of tenant %q have reached the policy's history limit; wait until some expire, or ask an operator to raise it", command.Tenant)
+	}
 	if command.ForwardTo != nil {
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}

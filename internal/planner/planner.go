@@ -43,6 +43,7 @@ type Planner struct {
 	executor    Executor
 
 	leaderSince int64
+	fullTenants map[string]bool
 	// audit is the record of the command in progress, until its first transaction takes it.
 	audit *ledgerpb.AuditRecord
 	// callBucket holds the record of its call ID, for as long.
@@ -146,6 +147,9 @@ func (p *Planner) BecomeLeader(now int64) {
 	p.state.RestoreTimelines(p.leaderSince)
 	p.custodian.becomeLeader(p.leaderSince)
 }
+
+// SetFullTenants replaces the set of tenants that have reached the history limit, and so get no new task.
+func (p *Planner) SetFullTenants(tenants map[string]bool) { p.fullTenants = tenants }
 
 // Execute runs a validated command. Its result may be revealed once the
 // ledger's present sequence has committed.

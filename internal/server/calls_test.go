@@ -56,7 +56,9 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 			url := fmt.Sprintf("https://%s%s", c.nodes["s0"].address, umbrav1.ClusterService_DrainPlatform_FullMethodName)
 			request := requireValue(http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"platform": "p1"}`)))
 			request.Header = http.Header{"Authorization": {"Bearer " + c.config.SelectToken("")}, "Content-Type": {"application/json"}, "Idempotency-Key": {"drain-1"}}
-			requireCode(t, codes.OK, requireValue(httpClient.Do(request)).Body.Close())
+			response, err := httpClient.Do(request)
+			requireCode(t, codes.OK, err)
+			response.Body.Close()
 			c.requireDraining(t, "p1-c0", isFirstAttempt)
 			c.requireDraining(t, "p1-c1", isFirstAttempt)
 			requireValue(c.operator.Cluster.DrainPlatform(ctx, &umbrav1.DrainPlatformRequest{Platform: "p1", Restore: true}))

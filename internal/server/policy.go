@@ -48,7 +48,7 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	resolved := &ledgerpb.Policy{
 		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: planner.DefaultObjectRetention,
 		CellTimeout: planner.DefaultCellTimeout, PlatformTimeout: planner.DefaultPlatformTimeout,
-		DefaultQuota: planner.AddQuotaDefaults(nil, policy),
+		DefaultQuota: planner.AddQuotaDefaults(nil, policy), HistoryLimit: store.DefaultHistoryLimit,
 	}
 	proto.Merge(resolved, policy)
 	return resolved

@@ -34,6 +34,8 @@ func (s *discardingStore) Append(commit store.Commit) { s.sequence += uint64(len
 func (s *discardingStore) WrittenSequence() uint64    { return s.sequence }
 func (s *discardingStore) DurableIndex() uint64       { return 0 }
 
+func (s *discardingStore) ListFullTenants() map[string]bool { return nil }
+
 func newBenchmarkCore(b *testing.B) *fixture {
 	f := &fixture{Core: must(NewCore(&discardingStore{}, slog.New(slog.DiscardHandler))), t: b, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}}
 	f.SetLog(f.log)

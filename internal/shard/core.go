@@ -46,6 +46,7 @@ type Store interface {
 	Append(store.Commit)
 	WrittenSequence() uint64
 	DurableIndex() uint64
+	ListFullTenants() map[string]bool
 	FindFinishedTasks(keys []store.RequestKey) (*store.Lookup, error)
 	InstallSnapshot(consensus.Position) error
 }
@@ -169,6 +170,7 @@ func (c *Core) Step() error {
 	if now := c.getTime(); max(now-c.lastMaintenanceTime, c.lastMaintenanceTime-now) >= maintenanceInterval {
 		c.lastMaintenanceTime = now
 		c.finished.trim(c.store.WrittenSequence())
+		c.planner.SetFullTenants(c.store.ListFullTenants())
 		c.reads.expire(now)
 	}
 	c.sessions.maintain(c.getTime())

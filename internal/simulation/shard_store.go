@@ -53,6 +53,8 @@ func (s *shardStore) WrittenSequence() uint64 { return uint64(len(s.written)) }
 
 func (s *shardStore) DurableIndex() uint64 { return s.durableIndex }
 
+func (s *shardStore) ListFullTenants() map[string]bool { return nil }
+
 func (s *shardStore) InstallSnapshot(consensus.Position) error {
 	s.installCount++
 	s.replica.server.storage.images[s.replica.group.id] = s.replica.staged

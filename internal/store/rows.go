@@ -70,7 +70,7 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	}
 	w.rows.put(makeNumberKey(tableFinishedTasks, task.Id), encodedTask)
 	w.expiry.addTask(task, now)
-	w.usage.addTask(task)
+	addHistory(w.usage.addTask(task), task, len(encodedTask), now, getRetention(w.policy))
 }
 
 func (w *writer) addOtherRecords(change *ledger.Change) {

@@ -94,6 +94,7 @@ type Store struct {
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
+	fullTenants  atomic.Pointer[map[string]bool]
 	// isBusy is true if the last flush was due to its size.
 	isBusy atomic.Bool
 	// filter is the writer's, for readers.

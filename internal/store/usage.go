@@ -40,13 +40,11 @@ func (u *usageTable) updateTotal(tenant string) *storepb.Usage {
 	return total.Usage
 }
 
-// addTask counts a task that has just finished.
-func (u *usageTable) addTask(task *ledgerpb.Task) {
-	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
-		return
-	}
+// addTask counts a task that has just finished, and returns its tenant's row.
+func (u *usageTable) addTask(task *ledgerpb.Task) *storepb.Usage {
 	usage := u.updateTotal(task.Tenant)
 	switch task.Status {
+	case ledgerpb.Status_STATUS_FORWARDED:
 	case ledgerpb.Status_STATUS_SUCCEEDED:
 		usage.SucceededTasks++
 	case ledgerpb.Status_STATUS_FAILED:
@@ -58,6 +56,7 @@ func (u *usageTable) addTask(task *ledgerpb.Task) {
 	}
 	usage.EnergyJoules += float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
 	usage.TransferredBytes += task.TransferredBytes
+	return usage
 }
 
 func (u *usageTable) addStorage(tenant string, deltaBytes int64) {

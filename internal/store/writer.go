@@ -32,6 +32,7 @@ type writer struct {
 	policy   *ledgerpb.Policy
 	usage    usageTable
 	expiry   expiryTable
+	history  historyLimiter
 
 	// filter is nil until the first scan has ended, and nextFilter except during a scan.
 	filter, nextFilter *requestFilter
@@ -153,6 +154,7 @@ func (s *Store) writePending() error {
 		s.stop(err)
 		return err
 	}
+	s.fullTenants.Store(new(s.writer.history.fullTenants))
 	s.written.set(s.writer.progress.Sequence)
 	return nil
 }
@@ -170,6 +172,8 @@ func (s *Store) resetWriter() error {
 	if w.usage, err = s.loadUsage(); err != nil {
 		return err
 	}
+	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
+	s.fullTenants.Store(new(w.history.fullTenants))
 	s.writer = w
 	s.mutex.Lock()
 	s.pending = nil
@@ -196,6 +200,7 @@ func (w *writer) write(commits []Commit) error {
 		return err
 	}
 	w.expiry.addRows(&w.rows, w.progress.Sequence)
+	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	w.usage.addRows(&w.rows)
 	w.rows.putRecord(makeNumberKey(tableProgress), w.progress)
 	if err := w.rows.moveTo(batch); err != nil {

@@ -39,9 +39,11 @@ type Policy struct {
 	// Silence after which a whole platform is fenced.
 	PlatformTimeout *durationpb.Duration `protobuf:"bytes,6,opt,name=platform_timeout,json=platformTimeout,proto3" json:"platform_timeout,omitempty"`
 	// Applies, on each shard by itself, where a tenant's own quota has a zero field.
-	DefaultQuota  *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	// Size of one tenant's retained, finished tasks on one shard, from which its new submissions there are refused.
+	HistoryLimitBytes *int64 `protobuf:"varint,8,opt,name=history_limit_bytes,json=historyLimitBytes,proto3,oneof" json:"history_limit_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -121,6 +123,13 @@ func (x *Policy) GetDefaultQuota() *Quota {
 		return x.DefaultQuota
 	}
 	return nil
+}
+
+func (x *Policy) GetHistoryLimitBytes() int64 {
+	if x != nil && x.HistoryLimitBytes != nil {
+		return *x.HistoryLimitBytes
+	}
+	return 0
 }
 
 type GetPolicyRequest struct {
@@ -494,7 +503,7 @@ var File_umbra_v1_policy_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\xeb\x03\n" +
+	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\xb8\x04\n" +
 	"\x06Policy\x12=\n" +
 	"\x18approval_threshold_watts\x18\x01 \x01(\x01H\x00R\x16approvalThresholdWatts\x88\x01\x01\x12.\n" +
 	"\x10admission_paused\x18\x02 \x01(\bH\x01R\x0fadmissionPaused\x88\x01\x01\x12@\n" +
@@ -502,9 +511,11 @@ const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\x10object_retention\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x0fobjectRetention\x12<\n" +
 	"\fcell_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vcellTimeout\x12D\n" +
 	"\x10platform_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0fplatformTimeout\x124\n" +
-	"\rdefault_quota\x18\a \x01(\v2\x0f.umbra.v1.QuotaR\fdefaultQuotaB\x1b\n" +
+	"\rdefault_quota\x18\a \x01(\v2\x0f.umbra.v1.QuotaR\fdefaultQuota\x123\n" +
+	"\x13history_limit_bytes\x18\b \x01(\x03H\x02R\x11historyLimitBytes\x88\x01\x01B\x1b\n" +
 	"\x19_approval_threshold_wattsB\x13\n" +
-	"\x11_admission_paused\"\x12\n" +
+	"\x11_admission_pausedB\x16\n" +
+	"\x14_history_limit_bytes\"\x12\n" +
 	"\x10GetPolicyRequest\"=\n" +
 	"\x11GetPolicyResponse\x12(\n" +
 	"\x06policy\x18\x01 \x01(\v2\x10.umbra.v1.PolicyR\x06policy\"?\n" +

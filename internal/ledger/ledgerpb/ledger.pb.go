@@ -2065,6 +2065,8 @@ type Policy struct {
 	PlatformTimeout int64 `protobuf:"varint,6,opt,name=platform_timeout,json=platformTimeout,proto3" json:"platform_timeout,omitempty"`
 	// Applies to a tenant that has no quota of its own.
 	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
+	// Bytes of retained, finished tasks from which a tenant's new submissions are refused.
+	HistoryLimit int64 `protobuf:"varint,8,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
 	// The number of shards among which default_quota is divided.
 	ShardCount    uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2148,6 +2150,13 @@ func (x *Policy) GetDefaultQuota() *Quota {
 		return x.DefaultQuota
 	}
 	return nil
+}
+
+func (x *Policy) GetHistoryLimit() int64 {
+	if x != nil {
+		return x.HistoryLimit
+	}
+	return 0
 }
 
 func (x *Policy) GetShardCount() uint32 {
@@ -2602,7 +2611,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xdd\x02\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\x82\x03\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -2610,7 +2619,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10object_retention\x18\x04 \x01(\x03R\x0fobjectRetention\x12!\n" +
 	"\fcell_timeout\x18\x05 \x01(\x03R\vcellTimeout\x12)\n" +
 	"\x10platform_timeout\x18\x06 \x01(\x03R\x0fplatformTimeout\x128\n" +
-	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\x12\x1f\n" +
+	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\x12#\n" +
+	"\rhistory_limit\x18\b \x01(\x03R\fhistoryLimit\x12\x1f\n" +
 	"\vshard_count\x18\x14 \x01(\rR\n" +
 	"shardCount\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +

@@ -1663,6 +1663,11 @@ func (m *Policy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.HistoryLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryLimit))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.DefaultQuota != nil {
 		size, err := m.DefaultQuota.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2637,6 +2642,9 @@ func (m *Policy) SizeVT() (n int) {
 	if m.DefaultQuota != nil {
 		l = m.DefaultQuota.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryLimit))
 	}
 	if m.ShardCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
@@ -7380,6 +7388,25 @@ func (m *Policy) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryLimit", wireType)
+			}
+			m.HistoryLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryLimit |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardCount", wireType)

@@ -206,7 +206,9 @@ type Usage struct {
 	// Checkpoint traffic of the finished tasks.
 	TransferredBytes int64 `protobuf:"varint,7,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Storage that the tenant's objects reserve now, counting one copy of each.
-	StorageBytes  int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	StorageBytes int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	// The finished tasks and pointers that may still be retained, oldest first.
+	History       []*HistoryPeriod `protobuf:"bytes,9,rep,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +299,74 @@ func (x *Usage) GetStorageBytes() int64 {
 	return 0
 }
 
+func (x *Usage) GetHistory() []*HistoryPeriod {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// HistoryPeriod is the estimated size, before compression, of the tasks that finished in [start, start + duration].
+type HistoryPeriod struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Duration      int64                  `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryPeriod) Reset() {
+	*x = HistoryPeriod{}
+	mi := &file_store_storepb_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryPeriod) ProtoMessage() {}
+
+func (x *HistoryPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_store_storepb_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryPeriod.ProtoReflect.Descriptor instead.
+func (*HistoryPeriod) Descriptor() ([]byte, []int) {
+	return file_store_storepb_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HistoryPeriod) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *HistoryPeriod) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
+func (x *HistoryPeriod) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // AuditEntry is an audit record with the transaction that carried it.
 type AuditEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -309,7 +379,7 @@ type AuditEntry struct {
 
 func (x *AuditEntry) Reset() {
 	*x = AuditEntry{}
-	mi := &file_store_storepb_store_proto_msgTypes[3]
+	mi := &file_store_storepb_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +391,7 @@ func (x *AuditEntry) String() string {
 func (*AuditEntry) ProtoMessage() {}
 
 func (x *AuditEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_store_storepb_store_proto_msgTypes[3]
+	mi := &file_store_storepb_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +404,7 @@ func (x *AuditEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditEntry.ProtoReflect.Descriptor instead.
 func (*AuditEntry) Descriptor() ([]byte, []int) {
-	return file_store_storepb_store_proto_rawDescGZIP(), []int{3}
+	return file_store_storepb_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuditEntry) GetSequence() uint64 {
@@ -374,7 +444,7 @@ type TaskFilter struct {
 
 func (x *TaskFilter) Reset() {
 	*x = TaskFilter{}
-	mi := &file_store_storepb_store_proto_msgTypes[4]
+	mi := &file_store_storepb_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +456,7 @@ func (x *TaskFilter) String() string {
 func (*TaskFilter) ProtoMessage() {}
 
 func (x *TaskFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_store_storepb_store_proto_msgTypes[4]
+	mi := &file_store_storepb_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +469,7 @@ func (x *TaskFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFilter.ProtoReflect.Descriptor instead.
 func (*TaskFilter) Descriptor() ([]byte, []int) {
-	return file_store_storepb_store_proto_rawDescGZIP(), []int{4}
+	return file_store_storepb_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TaskFilter) GetTenant() string {
@@ -469,7 +539,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
 	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
-	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\"\xb2\x02\n" +
+	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\"\xe8\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -478,7 +548,12 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x0erejected_tasks\x18\x05 \x01(\x03R\rrejectedTasks\x12#\n" +
 	"\renergy_joules\x18\x06 \x01(\x01R\fenergyJoules\x12+\n" +
 	"\x11transferred_bytes\x18\a \x01(\x03R\x10transferredBytes\x12#\n" +
-	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\"o\n" +
+	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\x124\n" +
+	"\ahistory\x18\t \x03(\v2\x1a.umbra.store.HistoryPeriodR\ahistory\"W\n" +
+	"\rHistoryPeriod\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"o\n" +
 	"\n" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -510,30 +585,32 @@ func file_store_storepb_store_proto_rawDescGZIP() []byte {
 	return file_store_storepb_store_proto_rawDescData
 }
 
-var file_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_store_storepb_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_store_storepb_store_proto_goTypes = []any{
 	(*Batch)(nil),                // 0: umbra.store.Batch
 	(*Progress)(nil),             // 1: umbra.store.Progress
 	(*Usage)(nil),                // 2: umbra.store.Usage
-	(*AuditEntry)(nil),           // 3: umbra.store.AuditEntry
-	(*TaskFilter)(nil),           // 4: umbra.store.TaskFilter
-	nil,                          // 5: umbra.store.TaskFilter.LabelsEntry
-	(*ledgerpb.Transaction)(nil), // 6: umbra.ledger.Transaction
-	(*ledgerpb.AuditRecord)(nil), // 7: umbra.ledger.AuditRecord
-	(ledgerpb.Status)(0),         // 8: umbra.ledger.Status
-	(v1.Outcome)(0),              // 9: umbra.v1.Outcome
+	(*HistoryPeriod)(nil),        // 3: umbra.store.HistoryPeriod
+	(*AuditEntry)(nil),           // 4: umbra.store.AuditEntry
+	(*TaskFilter)(nil),           // 5: umbra.store.TaskFilter
+	nil,                          // 6: umbra.store.TaskFilter.LabelsEntry
+	(*ledgerpb.Transaction)(nil), // 7: umbra.ledger.Transaction
+	(*ledgerpb.AuditRecord)(nil), // 8: umbra.ledger.AuditRecord
+	(ledgerpb.Status)(0),         // 9: umbra.ledger.Status
+	(v1.Outcome)(0),              // 10: umbra.v1.Outcome
 }
 var file_store_storepb_store_proto_depIdxs = []int32{
-	6, // 0: umbra.store.Batch.transactions:type_name -> umbra.ledger.Transaction
-	7, // 1: umbra.store.AuditEntry.record:type_name -> umbra.ledger.AuditRecord
-	8, // 2: umbra.store.TaskFilter.statuses:type_name -> umbra.ledger.Status
-	9, // 3: umbra.store.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
-	5, // 4: umbra.store.TaskFilter.labels:type_name -> umbra.store.TaskFilter.LabelsEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7,  // 0: umbra.store.Batch.transactions:type_name -> umbra.ledger.Transaction
+	3,  // 1: umbra.store.Usage.history:type_name -> umbra.store.HistoryPeriod
+	8,  // 2: umbra.store.AuditEntry.record:type_name -> umbra.ledger.AuditRecord
+	9,  // 3: umbra.store.TaskFilter.statuses:type_name -> umbra.ledger.Status
+	10, // 4: umbra.store.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
+	6,  // 5: umbra.store.TaskFilter.labels:type_name -> umbra.store.TaskFilter.LabelsEntry
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_store_storepb_store_proto_init() }
@@ -547,7 +624,7 @@ func file_store_storepb_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_storepb_store_proto_rawDesc), len(file_store_storepb_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
