@@ -52,7 +52,7 @@ func (s *State) Apply(transaction *ledgerpb.Transaction) (*Change, error) {
 	}
 	s.install(change)
 	if err := s.checkTotals(change); err != nil {
-		s.Revert(change)
+		s.visitBudgetedCells(s.Revert(change), func(cell *Cell) { cell.restoreTimeline(s.time) })
 		return nil, err
 	}
 	s.sequence, s.time = transaction.Sequence, transaction.Time
