@@ -22,7 +22,7 @@ type Replacement[R any] struct {
 type Change struct {
 	// Transaction is nil in the result of Revert.
 	Transaction *ledgerpb.Transaction
-	// Encoded is the encoding of Transaction, from Encode or SetEncoding.
+	// Encoded is the encoding of Transaction.
 	// The log, the store and the live tasks all copy from it.
 	Encoded []byte
 
@@ -34,10 +34,7 @@ type Change struct {
 	// Policy is zero unless the transaction has one.
 	Policy Replacement[ledgerpb.Policy]
 
-	// liveEncodings has an element for each of Tasks with a new record.
-	liveEncodings [][]byte
-	// onlyTask and onlyEncoding are the storage of Tasks and liveEncodings in the usual change.
-	onlyEncoding     [1][]byte
+	// onlyTask is the storage of Tasks in the usual change.
 	onlyTask         [1]Replacement[ledgerpb.Task]
 	previousSequence uint64
 	previousTime     int64
@@ -66,7 +63,7 @@ func (s *State) Load(transaction *ledgerpb.Transaction) *Change {
 	change := s.describeChange(&Change{}, transaction)
 	s.install(change)
 	change.Encode(make([]byte, transaction.SizeVT()))
-	s.Compact(change)
+	s.Compact(change.AppendLiveTasks(nil))
 	s.sequence, s.time = transaction.Sequence, transaction.Time
 	return change
 }
@@ -85,7 +82,7 @@ func (s *State) Revert(change *Change) *Change {
 	s.install(inverse)
 	for _, task := range inverse.Tasks {
 		if task.New != nil {
-			s.tasks.compact(task.New, encodeTask(task.New))
+			s.tasks.compact(encodeTask(task.New))
 		}
 	}
 	s.sequence, s.time = change.previousSequence, change.previousTime

@@ -43,32 +43,39 @@ func (f *FieldScanner) ScanNext() []byte {
 // ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
 func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
 
-// Encode writes the transaction to buffer, whose length is its SizeVT, and calls SetEncoding.
+// Encode writes the transaction to buffer, whose length is its SizeVT, and sets Encoded.
 // It may run on any goroutine, while the state goes on changing.
 func (c *Change) Encode(buffer []byte) {
 	encodeTransaction(c.Transaction, buffer)
-	c.SetEncoding(buffer)
+	c.Encoded = buffer
 }
 
-// SetEncoding records the encoding of the transaction, and copies that of each live task for Compact.
-func (c *Change) SetEncoding(encoded []byte) {
-	c.Encoded, c.liveEncodings = encoded, c.onlyEncoding[:0]
+// EncodedTask is a live task with its own copy of its encoding.
+type EncodedTask struct {
+	id      uint64
+	task    *ledgerpb.Task
+	encoded []byte
+}
+
+// AppendLiveTasks appends the unfinished tasks of c, which has Encoded, to tasks. It may run on any goroutine.
+func (c *Change) AppendLiveTasks(tasks []EncodedTask) []EncodedTask {
 	encodedTasks := c.ScanTasks()
 	for _, task := range c.Tasks {
-		if encodedTask := encodedTasks.ScanNext(); task.New != nil {
-			c.liveEncodings = append(c.liveEncodings, slices.Clone(encodedTask))
+		if encoded := encodedTasks.ScanNext(); task.New != nil {
+			tasks = append(tasks, EncodedTask{task.New.Id, task.New, slices.Clone(encoded)})
 		}
 	}
+	return tasks
 }
 
-// Compact replaces the live tasks of change, which has its encoding, by their
-// encodings, unless a later change has replaced them.
-func (s *State) Compact(change *Change) {
-	encodings := change.liveEncodings
-	for _, task := range change.Tasks {
-		if task.New != nil {
-			s.tasks.compact(task.New, encodings[0])
-			encodings = encodings[1:]
+// Compact replaces tasks by their encodings, unless a later change has replaced them.
+func (s *State) Compact(tasks []EncodedTask) {
+	for chunk := range slices.Chunk(tasks, PrefetchCount) {
+		if len(chunk) > 1 {
+			s.prefetchCompaction(chunk)
+		}
+		for _, task := range chunk {
+			s.tasks.compact(task)
 		}
 	}
 }
@@ -87,11 +94,11 @@ func encodeTransaction(transaction *ledgerpb.Transaction, buffer []byte) {
 	}
 }
 
-func encodeTask(task *ledgerpb.Task) []byte {
+func encodeTask(task *ledgerpb.Task) EncodedTask {
 	transaction := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}}
 	encodedTasks := FieldScanner{make([]byte, transaction.SizeVT()), transactionTasksField}
 	encodeTransaction(transaction, encodedTasks.Data)
-	return encodedTasks.ScanNext()
+	return EncodedTask{task.Id, task, encodedTasks.ScanNext()}
 }
 
 // hasUnorderedEntries reports whether the generated code would encode task in map order.

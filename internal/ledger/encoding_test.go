@@ -14,8 +14,8 @@ func TestEncodingDoesNotDependOnMapOrder(t *testing.T) {
 	entries := map[string]string{"a": "1", "b": "", "c": "3"}
 	for _, spec := range []*pb.Spec{{Labels: entries}, {Exec: &umbrav1.ExecJob{Env: entries}}} {
 		task := &pb.Task{Spec: spec}
-		for expected, count := encodeTask(task), 0; count < 100; count++ {
-			if actual := encodeTask(task); !bytes.Equal(actual, expected) {
+		for expected, count := encodeTask(task).encoded, 0; count < 100; count++ {
+			if actual := encodeTask(task).encoded; !bytes.Equal(actual, expected) {
 				t.Fatalf("encoding = %x, expected %x as before", actual, expected)
 			}
 		}

@@ -253,7 +253,7 @@ func TestRevertAndLoadReproduceAppliedState(t *testing.T) {
 				changes, descriptions = append(changes, change), append(descriptions, before)
 				if earlier := changes[rapid.IntRange(0, len(changes)-1).Draw(r, "compacted")]; earlier.Encoded == nil {
 					earlier.Encode(make([]byte, earlier.Transaction.SizeVT()))
-					state.Compact(earlier)
+					state.Compact(earlier.AppendLiveTasks(nil))
 				}
 			} else if !errors.Is(err, ErrOvercommitted) {
 				r.Fatal(err)

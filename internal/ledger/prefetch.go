@@ -24,15 +24,15 @@ func (k *PrefetchKeys) Reset() {
 }
 
 // AddRequest adds the keys of a task that has no cell yet.
-func (k *PrefetchKeys) AddRequest(id uint64, tenant, requestID string) {
+func (k *PrefetchKeys) AddRequest(id, tenantHash, requestHash uint64) {
 	k.IDs = append(k.IDs, hashindex.HashNumber(id))
-	k.Requests = append(k.Requests, HashRequest(tenant, requestID))
-	k.Tenants = append(k.Tenants, hashindex.HashName(tenant))
+	k.Requests = append(k.Requests, requestHash)
+	k.Tenants = append(k.Tenants, tenantHash)
 }
 
 // AddTask adds the keys of task.
 func (k *PrefetchKeys) AddTask(task *ledgerpb.Task) {
-	k.AddRequest(task.Id, task.Tenant, task.RequestId)
+	k.AddRequest(task.Id, hashindex.HashName(task.Tenant), HashRequest(task.Tenant, task.RequestId))
 	k.Cells = append(k.Cells, hashindex.HashName(task.Cell))
 }
 
@@ -70,13 +70,10 @@ func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
 	return sink
 }
 
-// PrefetchCompaction loads what Compact reads for each of changes.
-func (s *State) PrefetchCompaction(changes []*Change) prefetch.Sink {
+func (s *State) prefetchCompaction(tasks []EncodedTask) {
 	hashes := make([]uint64, 0, PrefetchCount)
-	for _, change := range changes {
-		if len(change.Tasks) > 0 && change.Tasks[0].New != nil {
-			hashes = append(hashes, hashindex.HashNumber(change.Tasks[0].New.Id))
-		}
+	for _, task := range tasks {
+		hashes = append(hashes, hashindex.HashNumber(task.id))
 	}
-	return s.tasks.byID.Prefetch(hashes)
+	s.prefetchSink = s.tasks.byID.Prefetch(hashes)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // State is the live records of a shard. It is not safe for concurrent use.
@@ -37,7 +38,8 @@ type State struct {
 	settings    btree.Map[string, *ledgerpb.Setting]
 	policy      *ledgerpb.Policy
 
-	changes arena.Arena[Change]
+	changes      arena.Arena[Change]
+	prefetchSink prefetch.Sink
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int

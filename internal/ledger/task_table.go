@@ -108,16 +108,16 @@ func (t *taskTable) put(task *ledgerpb.Task) {
 	t.byRequest.Insert(HashRequest(task.Tenant, task.RequestId), task.Id)
 }
 
-// compact stores encoded in place of task, if that is still what put stored.
+// compact stores the encoding in place of the task, if that is still what put stored.
 //
-// While the cache can hold every task it keeps task too, which spares a limit cut
+// While the cache can hold every task it keeps the task too, which spares a limit cut
 // from decoding them all. A table that outgrows the cache empties it once.
-func (t *taskTable) compact(task *ledgerpb.Task, encoded []byte) {
-	entry := t.findEntry(task.Id)
-	if entry == nil || entry.decoded != task || entry.encoded != nil {
+func (t *taskTable) compact(live EncodedTask) {
+	entry := t.findEntry(live.id)
+	if entry == nil || entry.decoded != live.task || entry.encoded != nil {
 		return
 	}
-	if entry.encoded = encoded; t.byID.Count() <= maxDecodedTasks {
+	if entry.encoded = live.encoded; t.byID.Count() <= maxDecodedTasks {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
 		return

@@ -35,7 +35,7 @@ func TestTaskTableAgreesWithMap(t *testing.T) {
 		}
 		// Compaction lags, so some of its records are already replaced or removed.
 		if len(uncompacted) > idCount/20 {
-			table.compact(uncompacted[0], encodeTask(uncompacted[0]))
+			table.compact(encodeTask(uncompacted[0]))
 			uncompacted = uncompacted[1:]
 		}
 		if actual := table.get(id); !proto.Equal(actual, expected[id]) || table.decodedCount > maxDecodedTasks {

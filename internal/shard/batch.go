@@ -41,33 +41,28 @@ func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCoun
 // applyEntry applies a committed entry and releases its effects. The leader has
 // applied its own entries already.
 func (c *Core) applyEntry(event consensus.Event) (err error) {
+	if c.isLeader() && event.Term == c.leadership.Term {
+		if committed, found := c.pipeline.proposer.takeCommitted(event.Data); found || len(event.Data) == 0 {
+			c.storeEntry(event, committed.changes)
+			c.releaseCommitted(committed)
+			return nil
+		}
+	}
+	c.stepDown()
 	var changes []*ledger.Change
-	if c.isLeader() && event.Term == c.leadership.Term && len(event.Data) > 0 {
-		changes = c.pipeline.proposer.takeCommitted(event.Data)
-	}
-	if changes == nil && (event.Term != c.leadership.Term || len(event.Data) > 0) {
-		c.stepDown()
-	}
-	if changes == nil && len(event.Data) > 0 {
+	if len(event.Data) > 0 {
 		if changes, err = c.applyBatch(event); err != nil {
 			return fmt.Errorf("entry index=%d term=%d: %w", event.Index, event.Term, err)
 		}
 	}
+	c.committedSequence = c.state.Sequence()
+	c.storeEntry(event, changes)
+	return nil
+}
+
+func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 	c.applied = event.Position
 	c.store.Append(store.Commit{Position: c.applied, Data: event.Data, Changes: changes})
-	for index, change := range changes {
-		if index%ledger.PrefetchCount == 0 && c.isLeader() {
-			c.prefetchCommitted(changes[index:min(index+ledger.PrefetchCount, len(changes))])
-		}
-		c.committedSequence = change.Transaction.Sequence
-		if c.isLeader() {
-			c.state.Compact(c.pipeline.uncommitted.pop())
-			c.pipeline.releaseBefore(c.committedSequence)
-		}
-		c.sessions.publishChange(c.state, change)
-	}
-	c.pipeline.releaseProven(c.committedSequence)
-	return nil
 }
 
 // applyBatch applies another leader's batch. A batch that was planned in
@@ -99,11 +94,13 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		if err != nil {
 			return nil, err
 		}
-		change.SetEncoding(encodedTransactions.ScanNext())
-		c.state.Compact(change)
+		change.Encoded = encodedTransactions.ScanNext()
+		c.state.Compact(change.AppendLiveTasks(make([]ledger.EncodedTask, 0, 1)))
 		c.planner.Observe(change)
 		c.finished.add(transaction)
 		changes[index] = change
 	}
+	// Without sessions this is too little work for another goroutine.
+	c.addPublisherJob(0, func(p *publisher) { p.publishChanges(changes) })
 	return changes, nil
 }

@@ -81,7 +81,7 @@ func benchmarkCore(b *testing.B, pinnedPercent int) {
 		follower.log.events = append(follower.log.events, follower.makeEntry(leader.log.term, data))
 	}
 	agent := leader.leadCells(cellCount)
-	leader.runInBackground = func(propose func()) { leaderTime -= runOnAnotherThread(propose) }
+	leader.runInBackground = func(run func()) { leaderTime -= runOnAnotherThread(run) }
 	random := rand.New(rand.NewPCG(1, 1))
 	tenants, platforms := rand.NewZipf(random, 1.01, 1, 2999), rand.NewZipf(random, 1.01, 1, cellCount/16-1)
 	exits := map[int64][]*agentpb.NumberedReport{}
@@ -99,9 +99,12 @@ func benchmarkCore(b *testing.B, pinnedPercent int) {
 			}
 		}
 		lookup := &store.Lookup{Sequence: leader.committedSequence, Tasks: make([]*ledgerpb.Task, tasksPerStep)}
+		// Other goroutines prepare the inputs, as in a server.
+		handleExits := leader.prepareSessionRequest(agent.session, &agentpb.SessionRequest{Reports: exits[now]})
+		submissions := newCall(commands, lookup, nil)
 		leaderTime += measureThreadTime(func() {
-			leader.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: exits[now]})
-			leader.enqueue(lookup, commands...)
+			handleExits()
+			leader.enqueueCall(submissions)
 			leader.settle()
 		})
 		followerTime += measureThreadTime(follower.step)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
@@ -26,32 +27,6 @@ const (
 	maxTurnCommands = 1024
 )
 
-// call is a group of commands that are answered together.
-type call struct {
-	commands []*ledgerpb.Command
-	lookup   *store.Lookup
-	results  []*ledgerpb.Result
-	// remaining counts the commands without a result.
-	remaining   int
-	arrivalTime int64
-	// done is nil once it has run.
-	done func([]*ledgerpb.Result, error)
-	// session is set if the commands are its registrations.
-	session *Session
-}
-
-func (c *call) finish(err error) {
-	done := c.done
-	c.done, c.remaining = nil, 0
-	switch {
-	case done == nil:
-	case err != nil:
-		done(nil, err)
-	default:
-		done(c.results, nil)
-	}
-}
-
 // Submit queues commands, and calls done once: with their results when those
 // have committed, or with ErrNotLeader. A command that finds its queue full has
 // the result REFUSAL_EXHAUSTED. The commands of one tenant run in order.
@@ -59,7 +34,7 @@ func (c *call) finish(err error) {
 // lookup is optional. It is the store's answer for ListRequestKeys(commands),
 // obtained on another goroutine so that Step need not read the store.
 func (c *Core) Submit(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*ledgerpb.Result, error)) {
-	c.enqueueCall(&call{commands: commands, lookup: lookup, done: done})
+	c.enqueueCall(newCall(commands, lookup, done))
 }
 
 func (c *Core) enqueueCall(call *call) {
@@ -67,10 +42,10 @@ func (c *Core) enqueueCall(call *call) {
 		call.finish(ErrNotLeader)
 		return
 	}
-	call.results, call.arrivalTime = make([]*ledgerpb.Result, len(call.commands)), c.getTime()
-	for index, command := range call.commands {
-		class, tenant := classifyCommand(command)
-		if c.queues[class].push(tenant, queuedCommand{call, index}) {
+	call.arrivalTime = c.getTime()
+	c.prefetchSink += prefetch.Slice(call.commands)
+	for index := range call.commands {
+		if queued := &call.commands[index]; c.queues[queued.class].push(queued) {
 			call.remaining++
 		} else {
 			call.results[index] = c.refuseOverload("its queue is full")
@@ -88,11 +63,11 @@ func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
 	return &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_EXHAUSTED, Message: "the shard is overloaded: " + cause}
 }
 
-// hasRoom reports whether the log and the store can take more work of the class.
+// hasRoom reports whether the log, the store and the publisher can take more work of the class.
 func (c *Core) hasRoom(class commandClass) bool {
 	limits := class.getLimits()
 	return c.countUncommitted() < limits.uncommittedTransactions && c.pipeline.proposedBytes < limits.uncommittedBytes &&
-		(class != classTenant || c.countUnwritten() < maxUnwrittenTransactions/2)
+		(class != classTenant || max(c.countUnwritten(), int(c.publishingWorker.backlog.Load())) < maxUnwrittenTransactions/2)
 }
 
 func (c *Core) runQueues() error {
@@ -129,7 +104,7 @@ func (c *Core) runQueue(class commandClass) error {
 	}
 	clock := c.log.Now()
 	sliceEnd := clock.Add(class.getLimits().timeSlice)
-	chunk := make([]queuedCommand, 0, ledger.PrefetchCount)
+	chunk := make([]*queuedCommand, 0, ledger.PrefetchCount)
 	for count := 0; count < maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count += len(chunk) {
 		now := max(clock.UnixMilli(), c.state.Time())
 		if !c.hasRoom(class) {
@@ -151,13 +126,13 @@ func (c *Core) runQueue(class commandClass) error {
 }
 
 func (c *Core) countCapturedTasks() (taskCount int) {
-	for _, cell := range c.sessions.registered {
+	for _, cell := range c.pipeline.registered {
 		taskCount += c.state.Cell(cell.name).TaskCount()
 	}
 	return taskCount
 }
 
-func (c *Core) runChunk(class commandClass, chunk []queuedCommand, now int64) (err error) {
+func (c *Core) runChunk(class commandClass, chunk []*queuedCommand, now int64) (err error) {
 	if len(chunk) > 1 {
 		c.prefetchCommands(chunk)
 	}
@@ -180,26 +155,25 @@ func (c *Core) refuseOverdue(class commandClass, now int64) {
 	}
 }
 
-func (c *Core) runCommand(class commandClass, queued queuedCommand, now int64) error {
+func (c *Core) runCommand(class commandClass, queued *queuedCommand, now int64) error {
 	call := queued.call
 	var result *ledgerpb.Result
 	switch {
 	case class == classTenant && now-call.arrivalTime > maxQueueTime:
 		result = c.refuseOverload("the command waited too long")
-	case call.session != nil && call.session.isClosed:
+	case call.session != nil && call.session.isClosed.Load():
 		// The agent may have registered again since, under a newer boot_id.
 		result = &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_WRONG_STATE}
 	default:
-		command := call.commands[queued.index]
 		task, err := c.findFinishedTask(queued)
 		if err != nil {
 			return err
 		}
 		c.stats.ExecutedCommands++
 		if task != nil {
-			result = answerFromFinishedTask(command, task)
+			result = answerFromFinishedTask(queued.command, task)
 		} else {
-			result = c.planner.Execute(now, command)
+			result = c.planner.Execute(now, queued.command)
 			c.collectChanges()
 		}
 	}
@@ -208,11 +182,11 @@ func (c *Core) runCommand(class commandClass, queued queuedCommand, now int64) e
 }
 
 // setResult records a command's result. The call's reply joins the open stage with its last result.
-func (c *Core) setResult(queued queuedCommand, result *ledgerpb.Result) {
+func (c *Core) setResult(queued *queuedCommand, result *ledgerpb.Result) {
 	call := queued.call
 	call.results[queued.index] = result
 	if call.session != nil && result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
-		c.sessions.noteRegistered(call.session, call.commands[queued.index].GetRegister().Cell)
+		c.pipeline.registered = append(c.pipeline.registered, &attachedCell{name: queued.command.GetRegister().Cell, session: call.session})
 	}
 	if call.remaining--; call.remaining == 0 {
 		c.pipeline.openEffects = append(c.pipeline.openEffects, call.finish)

@@ -83,8 +83,9 @@ type Core struct {
 	logger  *slog.Logger
 	state   *ledger.State
 	planner *planner.Planner
-	// runInBackground, if set, soon calls its argument or a later one on another goroutine.
-	runInBackground func(func())
+	// runInBackground, if set, calls its argument on another goroutine. The workers use it.
+	runInBackground                  func(func())
+	encodingWorker, publishingWorker worker
 	// executor, if set, lets the planner use other goroutines.
 	executor planner.Executor
 
@@ -93,11 +94,11 @@ type Core struct {
 	durableIndex      uint64
 	leadership        Leadership
 
-	queues   [classCount]commandQueue
-	finished finishedTasks
-	pipeline pipeline
-	reads    readQueue
-	sessions sessionTable
+	queues    [classCount]commandQueue
+	finished  finishedTasks
+	pipeline  pipeline
+	reads     readQueue
+	publisher *publisher
 
 	lastMaintenanceTime int64
 	// tickDeadline is maxTickDelay after the planner last had no work due.
@@ -113,7 +114,7 @@ type Core struct {
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
 	c := &Core{store: records, logger: logger}
 	for class := range c.queues {
-		c.queues[class] = newCommandQueue(commandClass(class).getLimits().capacity)
+		c.queues[class].capacity = commandClass(class).getLimits().capacity
 	}
 	return c, c.loadState()
 }
@@ -137,7 +138,7 @@ func (c *Core) Stats() Stats {
 	stats.UncommittedTransactions = c.countUncommitted()
 	stats.UnwrittenTransactions = c.countUnwritten()
 	stats.LiveTasks, stats.Cells = c.state.TaskCount(), c.state.CellCount()
-	stats.AgentSessions = c.sessions.sessionCount
+	stats.AgentSessions = int(c.publisher.sessionCount.Load())
 	for class := range c.queues {
 		stats.QueuedCommands += c.queues[class].length
 	}
@@ -155,7 +156,7 @@ func (c *Core) Step() error {
 			}
 		}
 	}
-	c.sessions.sendUpdates(c.getTime(), c.state.CellCount())
+	c.flushPublisher()
 	if c.isLeader() {
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
@@ -173,8 +174,9 @@ func (c *Core) Step() error {
 		c.planner.SetFullTenants(c.store.ListFullTenants())
 		c.reads.expire(now)
 	}
-	c.sessions.maintain(c.getTime())
-	c.sessions.sendUpdates(c.getTime(), c.state.CellCount())
+	if len(c.publishingWorker.unflushed) > 0 {
+		c.flushPublisher()
+	}
 	return nil
 }
 
@@ -206,6 +208,7 @@ func (c *Core) NextWakeTime() int64 {
 func (c *Core) Stop() {
 	c.stepDown()
 	c.reads.failAll()
+	c.publishingWorker.flushJobs(nil)
 }
 
 func (c *Core) isLeader() bool { return c.leadership.Term != 0 }
@@ -220,12 +223,13 @@ func (c *Core) countUnwritten() int { return int(c.committedSequence - c.store.W
 func (c *Core) loadState() error {
 	c.state = ledger.NewState()
 	c.planner = planner.New(c.state)
-	c.sessions = newSessionTable()
+	// Jobs that are still running have the earlier publisher.
+	c.publisher = newPublisher()
 	position, err := c.store.Load(func(records *ledgerpb.Transaction) {
 		c.prefetchTasks(records.Tasks)
 		change := c.state.Load(records)
 		c.planner.ObserveLoaded(change)
-		c.sessions.publishChange(c.state, change)
+		c.publisher.publishChange(change)
 	})
 	if err != nil {
 		return fmt.Errorf("load live records: %w", err)
@@ -270,7 +274,7 @@ func (c *Core) stepDown() {
 		return
 	}
 	c.leadership = Leadership{}
-	c.sessions.closeAll()
+	c.addPublisherJob(0, (*publisher).closeSessions)
 	c.revertUncommitted()
 	for class := range c.queues {
 		for c.queues[class].length > 0 {

@@ -49,9 +49,9 @@ func (f *finishedTasks) add(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// find returns the last task with the given key, or nil.
-func (f *finishedTasks) find(key store.RequestKey) (last *ledgerpb.Task) {
-	f.byRequest.Find(ledger.HashRequest(key.Tenant, key.RequestID), func(task *ledgerpb.Task) bool {
+// find returns the last task with the given key and its hash, or nil.
+func (f *finishedTasks) find(key store.RequestKey, hash uint64) (last *ledgerpb.Task) {
+	f.byRequest.Find(hash, func(task *ledgerpb.Task) bool {
 		if task.Tenant == key.Tenant && task.RequestId == key.RequestID && task.Id > last.GetId() {
 			last = task
 		}
@@ -121,12 +121,12 @@ func ListRequestKeys(commands []*ledgerpb.Command) []store.RequestKey {
 }
 
 // findFinishedTask returns the finished task or pointer that the command names, or nil.
-func (c *Core) findFinishedTask(queued queuedCommand) (*ledgerpb.Task, error) {
-	key := getRequestKey(queued.call.commands[queued.index])
-	if key == (store.RequestKey{}) {
+func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
+	if !queued.hasRequestKey {
 		return nil, nil
 	}
-	task := c.finished.find(key)
+	key := getRequestKey(queued.command)
+	task := c.finished.find(key, queued.requestHash)
 	if lookup := queued.call.lookup; task == nil && lookup != nil && lookup.Sequence >= c.finished.floor {
 		task = lookup.Tasks[queued.index]
 	} else if task == nil {
@@ -136,7 +136,7 @@ func (c *Core) findFinishedTask(queued queuedCommand) (*ledgerpb.Task, error) {
 		}
 		task = lookup.Tasks[0]
 	}
-	if isPointerOverruled(task, queued.call.commands[queued.index].GetSubmit()) {
+	if isPointerOverruled(task, queued.command.GetSubmit()) {
 		return nil, nil
 	}
 	// An earlier leader may have expired the request ID, and accepted it again.

@@ -33,7 +33,9 @@ type pipeline struct {
 	heldCount, openCount int
 	lastProposalTime     int64
 	openEffects          []func(error)
-	stages               fifo[stage]
+	// registered are the cells that have registered in the open stage.
+	registered []*attachedCell
+	stages     fifo[stage]
 	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
 	confirmedTicket uint64
@@ -106,7 +108,9 @@ func (c *Core) closeStage() (err error) {
 	}
 	p.openCount, p.openEffects = 0, nil
 	if now := c.getTime(); p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
-		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.heldCount:], c.runInBackground)
+		p.proposer.addChanges(p.uncommitted.list()[p.uncommitted.count()-p.heldCount:])
+		c.encodingWorker.addJob(p.heldCount, p.proposer.proposeQueued)
+		c.encodingWorker.flushJobs(c.runInBackground)
 		p.heldCount, p.lastProposalTime = 0, now
 	}
 	if p.proposedBytes, err = p.proposer.getStatus(); errors.Is(err, consensus.ErrNotLeader) {
@@ -114,6 +118,22 @@ func (c *Core) closeStage() (err error) {
 		return nil
 	}
 	return err
+}
+
+// releaseCommitted publishes the changes of a proposal that has committed, and
+// runs the effects of each stage between its last change and the next one.
+func (c *Core) releaseCommitted(committed proposal) {
+	p := &c.pipeline
+	p.uncommitted.discard(len(committed.changes))
+	for changes := committed.changes; len(changes) > 0; {
+		p.releaseBefore(c.committedSequence + 1)
+		stageChanges := changes[:min(len(changes), int(p.stages.list()[0].sequence-c.committedSequence))]
+		c.addPublisherJob(len(stageChanges), func(p *publisher) { p.publishChanges(stageChanges) })
+		c.committedSequence += uint64(len(stageChanges))
+		changes = changes[len(stageChanges):]
+	}
+	p.releaseProven(c.committedSequence)
+	c.state.Compact(committed.liveTasks)
 }
 
 // revertUncommitted restores the committed state. A proposal that commits after

@@ -10,35 +10,51 @@ import (
 )
 
 // prefetchCommands loads what the next commands will read; see package prefetch.
-func (c *Core) prefetchCommands(chunk []queuedCommand) {
-	instances := make([]*ledgerpb.Instance, 0, ledger.PrefetchCount)
-	submits := make([]*ledgerpb.SubmitCommand, 0, ledger.PrefetchCount)
-	for _, queued := range chunk {
-		c.prefetchSink += prefetch.Struct(queued.call.commands[queued.index].GetReport().GetExit())
+func (c *Core) prefetchCommands(chunk []*queuedCommand) {
+	keys, taskIDs := &c.prefetchKeys, make([]uint64, 0, ledger.PrefetchCount)
+	var sink prefetch.Sink
+	for index, queued := range chunk {
+		sink += prefetch.Struct(queued.command)
+		if queued.hasRequestKey {
+			keys.AddRequest(c.state.Sequence()+1+uint64(index), queued.tenantHash, queued.requestHash)
+		} else if queued.taskID != 0 {
+			taskIDs = append(taskIDs, queued.taskID)
+		}
 	}
+	submits, reports := make([]*ledgerpb.SubmitCommand, 0, ledger.PrefetchCount), make([]*ledgerpb.Report, 0, ledger.PrefetchCount)
 	for _, queued := range chunk {
-		switch kind := queued.call.commands[queued.index].Kind.(type) {
+		switch kind := queued.command.Kind.(type) {
 		case *ledgerpb.Command_Submit:
 			submits = append(submits, kind.Submit)
 		case *ledgerpb.Command_Report:
-			if exit := kind.Report.GetExit(); exit != nil {
-				instances = append(instances, exit.Instance)
-			} else if checkpoint := kind.Report.GetCheckpoint(); checkpoint != nil {
-				instances = append(instances, checkpoint.Instance)
-			}
+			reports = append(reports, kind.Report)
 		}
 	}
-	taskIDs := make([]uint64, 0, ledger.PrefetchCount)
-	for _, instance := range instances {
-		taskIDs = append(taskIDs, instance.GetTaskId())
+	c.prefetchSink += sink + prefetchSubmits(submits) + prefetchReports(reports)
+	c.prefetchIndexes(taskIDs)
+}
+
+func prefetchSubmits(submits []*ledgerpb.SubmitCommand) (sink prefetch.Sink) {
+	for _, submit := range submits {
+		sink += prefetch.Struct(submit)
 	}
 	for _, submit := range submits {
-		c.prefetchSink += prefetch.Struct(submit.Spec) + prefetch.String(submit.RequestId)
+		sink += prefetch.Struct(submit.Spec) + prefetch.String(submit.Tenant) + prefetch.String(submit.RequestId)
 	}
-	for index, submit := range submits {
-		c.prefetchKeys.AddRequest(c.state.Sequence()+1+uint64(index), submit.Tenant, submit.RequestId)
+	return sink
+}
+
+func prefetchReports(reports []*ledgerpb.Report) (sink prefetch.Sink) {
+	for _, report := range reports {
+		sink += prefetch.Struct(report)
 	}
-	c.prefetchIndexes(taskIDs)
+	for _, report := range reports {
+		sink += prefetch.Struct(report.GetExit()) + prefetch.String(report.GetCell())
+	}
+	for _, report := range reports {
+		sink += prefetch.Sink(getInstance(report).GetEpoch())
+	}
+	return sink
 }
 
 // prefetchTransactions loads what applying the next transactions will read.
@@ -79,34 +95,29 @@ func (c *Core) prefetchIndexes(taskIDs []uint64) {
 	keys.Reset()
 }
 
-// prefetchCommitted loads what compacting the next committed changes, and passing them to their agents, will read.
-func (c *Core) prefetchCommitted(chunk []*ledger.Change) {
+// prefetchChanges loads what publishing the next changes will read.
+func (p *publisher) prefetchChanges(chunk []*ledger.Change) {
+	var sink prefetch.Sink
 	for _, change := range chunk {
-		c.prefetchSink += prefetch.Struct(change)
+		sink += prefetch.Struct(change)
 	}
 	tasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, change := range chunk {
 		if len(change.Tasks) > 0 {
 			tasks = append(tasks, cmp.Or(change.Tasks[0].New, change.Tasks[0].Old, change.Transaction.Tasks[0]))
-			c.prefetchSink += prefetch.Sink(change.Transaction.Sequence) + prefetch.Sink(len(change.Transaction.Cells))
+			sink += prefetch.Sink(change.Transaction.Sequence) + prefetch.Sink(len(change.Transaction.Cells))
 		}
 	}
 	for _, task := range tasks {
-		c.prefetchSink += prefetch.Struct(task)
+		sink += prefetch.Struct(task)
 	}
-	c.prefetchSink += c.state.PrefetchCompaction(chunk)
-	c.prefetchAttachedCells(len(tasks), func(index int) string { return tasks[index].Cell })
-}
-
-// prefetchAttachedCells loads the sessions' entries for count cells.
-func (c *Core) prefetchAttachedCells(count int, getName func(index int) string) {
-	for index := range count {
-		c.prefetchSink += prefetch.String(getName(index))
+	for _, task := range tasks {
+		sink += prefetch.String(task.Cell)
 	}
 	hashes := make([]uint64, 0, ledger.PrefetchCount)
-	for index := range count {
-		hashes = append(hashes, hashindex.HashName(getName(index)))
+	for _, task := range tasks {
+		hashes = append(hashes, hashindex.HashName(task.Cell))
 	}
-	_, sink := c.sessions.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
-	c.prefetchSink += sink
+	_, cellSink := p.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
+	p.prefetchSink = sink + cellSink
 }

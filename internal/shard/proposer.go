@@ -8,19 +8,12 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
-// maxInlineChanges is the most that Step encodes itself when a background
-// goroutine could. For so few, waking that goroutine costs more than it saves.
-const maxInlineChanges = 8
-
-// proposer encodes the changes of one term, in order, and proposes them. It is
-// the only part of a Core that another goroutine may run, which takes an eighth of
-// the work off the serial path. An entry holds whatever has accumulated, so
-// batches grow with the load and add no delay without it.
+// proposer encodes the changes of one term, in order, and proposes them. An entry
+// holds whatever has accumulated, so batches grow with the load and add no delay
+// without it. proposeQueued runs on a worker, and the other methods in Step.
 type proposer struct {
 	log  Log
 	term uint64
-	// proposeMutex is held from taking changes until they are proposed.
-	proposeMutex sync.Mutex
 
 	mutex     sync.Mutex
 	unencoded []*ledger.Change
@@ -32,31 +25,18 @@ type proposer struct {
 
 // proposal is an entry that has not committed.
 type proposal struct {
-	entry   []byte
-	changes []*ledger.Change
+	entry     []byte
+	changes   []*ledger.Change
+	liveTasks []ledger.EncodedTask
 }
 
-// addChanges queues changes. It proposes them too, unless it passes proposeQueued to runInBackground, which may be nil.
-func (p *proposer) addChanges(changes []*ledger.Change, runInBackground func(func())) {
+func (p *proposer) addChanges(changes []*ledger.Change) {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.unencoded = append(p.unencoded, changes...)
-	isFew := len(p.unencoded) <= maxInlineChanges
-	p.mutex.Unlock()
-	if (isFew || runInBackground == nil) && p.proposeMutex.TryLock() {
-		defer p.proposeMutex.Unlock()
-		p.proposeLocked()
-	} else {
-		runInBackground(p.proposeQueued)
-	}
 }
 
 func (p *proposer) proposeQueued() {
-	p.proposeMutex.Lock()
-	defer p.proposeMutex.Unlock()
-	p.proposeLocked()
-}
-
-func (p *proposer) proposeLocked() {
 	p.mutex.Lock()
 	changes, err := p.unencoded, p.err
 	p.unencoded = nil
@@ -77,8 +57,12 @@ func (p *proposer) proposeBatch(changes []*ledger.Change) (changeCount int, err 
 	if err != nil {
 		return 0, err
 	}
+	liveTasks := make([]ledger.EncodedTask, 0, changeCount)
+	for _, change := range changes[:changeCount] {
+		liveTasks = change.AppendLiveTasks(liveTasks)
+	}
 	p.mutex.Lock()
-	p.proposals.push(proposal{entry, changes[:changeCount]})
+	p.proposals.push(proposal{entry, changes[:changeCount], liveTasks})
 	p.byteCount += len(entry)
 	p.mutex.Unlock()
 	return changeCount, p.log.Propose(p.term, entry)
@@ -97,13 +81,13 @@ func (p *proposer) countEntries() int {
 	return p.proposals.count()
 }
 
-// takeCommitted returns the changes of the oldest proposal if that is entry, and nil otherwise.
-func (p *proposer) takeCommitted(entry []byte) []*ledger.Change {
+// takeCommitted removes and returns the oldest proposal, if that is entry.
+func (p *proposer) takeCommitted(entry []byte) (committed proposal, found bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.proposals.count() == 0 || !bytes.Equal(p.proposals.list()[0].entry, entry) {
-		return nil
+		return proposal{}, false
 	}
 	p.byteCount -= len(entry)
-	return p.proposals.pop().changes
+	return p.proposals.pop(), true
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -43,7 +44,7 @@ func (c commandClass) getLimits() classLimits {
 	case classRegistration:
 		return classLimits{1 << 18, time.Millisecond / 2, 8, 1 << 14, 32 << 20}
 	default:
-		return classLimits{1 << 15, time.Millisecond, 16, 1 << 13, 16 << 20}
+		return classLimits{1 << 15, time.Millisecond, ledger.PrefetchCount, 1 << 13, 16 << 20}
 	}
 }
 
@@ -65,12 +66,6 @@ func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
 	return classControl, ""
 }
 
-// queuedCommand is one command of a call.
-type queuedCommand struct {
-	call  *call
-	index int
-}
-
 // commandQueue is a bounded queue that serves its tenants in rotation.
 //
 // A tenant may queue as many commands as the whole queue still has room for.
@@ -79,65 +74,45 @@ type queuedCommand struct {
 type commandQueue struct {
 	capacity int
 	length   int
-	byTenant map[string]*tenantQueue
-	rotation fifo[*tenantQueue]
-	// unused holds empty queues for reuse.
-	unused []*tenantQueue
+	// byTenant is indexed by queuedCommand.tenantHash, and rotation holds the first command of each tenant.
+	byTenant hashindex.Table[tenantQueue]
+	rotation fifo[*queuedCommand]
 }
 
-// maxReusedCapacity bounds the memory that an unused tenantQueue keeps.
-const maxReusedCapacity = 16
-
+// tenantQueue is a nonempty list of commands, linked by queuedCommand.next.
 type tenantQueue struct {
-	tenant   string
-	commands fifo[queuedCommand]
-}
-
-func newCommandQueue(capacity int) commandQueue {
-	return commandQueue{capacity: capacity, byTenant: map[string]*tenantQueue{}}
+	last   *queuedCommand
+	length int
 }
 
 // push returns false if the tenant's share is full.
-func (q *commandQueue) push(tenant string, command queuedCommand) bool {
-	queue := q.byTenant[tenant]
-	if queue == nil {
-		if q.length == q.capacity {
-			return false
-		}
-		queue = q.addTenant(tenant)
-	} else if queue.commands.count() >= q.capacity-q.length {
+func (q *commandQueue) push(command *queuedCommand) bool {
+	switch queue := q.byTenant.Find(command.tenantHash, nil); {
+	case queue == nil && q.length < q.capacity:
+		q.byTenant.Insert(command.tenantHash, tenantQueue{command, 1})
+		q.rotation.push(command)
+	case queue != nil && queue.length < q.capacity-q.length:
+		queue.last.next = command
+		*queue = tenantQueue{command, queue.length + 1}
+	default:
 		return false
 	}
-	queue.commands.push(command)
 	q.length++
 	return true
 }
 
-func (q *commandQueue) addTenant(tenant string) (queue *tenantQueue) {
-	if last := len(q.unused) - 1; last >= 0 {
-		queue, q.unused = q.unused[last], q.unused[:last]
-	} else {
-		queue = &tenantQueue{}
-	}
-	queue.tenant, q.byTenant[tenant] = tenant, queue
-	q.rotation.push(queue)
-	return queue
-}
-
 // peek returns the command that pop would.
-func (q *commandQueue) peek() queuedCommand { return q.rotation.list()[0].commands.list()[0] }
+func (q *commandQueue) peek() *queuedCommand { return q.rotation.list()[0] }
 
 // pop requires a nonempty queue.
-func (q *commandQueue) pop() queuedCommand {
-	queue := q.rotation.pop()
-	command := queue.commands.pop()
-	if queue.commands.count() > 0 {
-		q.rotation.push(queue)
+func (q *commandQueue) pop() *queuedCommand {
+	command := q.rotation.pop()
+	if command.next == nil {
+		q.byTenant.Delete(command.tenantHash, nil)
 	} else {
-		delete(q.byTenant, queue.tenant)
-		if queue.tenant == "" || cap(queue.commands.items) <= maxReusedCapacity {
-			q.unused = append(q.unused, queue)
-		}
+		q.byTenant.Find(command.tenantHash, nil).length--
+		q.rotation.push(command.next)
+		command.next = nil
 	}
 	q.length--
 	return command
@@ -165,12 +140,17 @@ func (f *fifo[T]) push(item T) {
 
 func (f *fifo[T]) pop() T {
 	item := f.items[f.head]
-	clear(f.items[f.head : f.head+1])
-	if f.head++; f.head == len(f.items) {
+	f.discard(1)
+	return item
+}
+
+// discard removes the oldest count items.
+func (f *fifo[T]) discard(count int) {
+	clear(f.list()[:count])
+	if f.head += count; f.head == len(f.items) {
 		// The start of the array is the most likely to be in the cache.
 		f.items, f.head = f.items[:0], 0
 	}
-	return item
 }
 
 // popLast removes the newest item.

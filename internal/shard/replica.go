@@ -152,7 +152,9 @@ func (r *Replica) Close() error {
 func (r *Replica) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	defer r.startProposer()()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	r.core.runInBackground = workers.Go
 	var statsTime time.Time
 	for ctx.Err() == nil {
 		for range len(r.inbox) {
@@ -183,29 +185,6 @@ func (r *Replica) run(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// startProposer gives the core a goroutine for encoding, until stop is called.
-func (r *Replica) startProposer() (stop func()) {
-	work := make(chan func(), 1)
-	r.core.runInBackground = func(propose func()) {
-		// Work that still waits is the same as this, or from an earlier term.
-		select {
-		case <-work:
-		default:
-		}
-		work <- propose
-	}
-	var worker sync.WaitGroup
-	worker.Go(func() {
-		for propose := range work {
-			propose()
-		}
-	})
-	return func() {
-		close(work)
-		worker.Wait()
-	}
 }
 
 func (r *Replica) publishLeadership(leadership Leadership) {
@@ -262,13 +241,11 @@ func (r *Replica) Execute(ctx context.Context, commands []*ledgerpb.Command) ([]
 	}
 	var results []*ledgerpb.Result
 	done := make(chan error, 1)
-	err := r.postAndWait(ctx, func() {
-		r.core.Submit(commands, lookup, func(committed []*ledgerpb.Result, err error) {
-			results = committed
-			done <- err
-		})
-	}, done)
-	if err != nil {
+	call := newCall(commands, lookup, func(committed []*ledgerpb.Result, err error) {
+		results = committed
+		done <- err
+	})
+	if err := r.postAndWait(ctx, func() { r.core.enqueueCall(call) }, done); err != nil {
 		return nil, err
 	}
 	return results, nil

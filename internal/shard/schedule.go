@@ -113,26 +113,37 @@ func isBeingRescued(task *ledgerpb.Task) bool {
 	return len(task.GetMove().GetChain()) > 0 && task.Move.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED
 }
 
-// publishChange adds a committed change to the pending responses.
-func (t *sessionTable) publishChange(state *ledger.State, change *ledger.Change) {
+// publishChanges adds committed changes to the pending responses.
+func (p *publisher) publishChanges(changes []*ledger.Change) {
+	for chunk := range slices.Chunk(changes, ledger.PrefetchCount) {
+		if p.cells.Count() > 0 {
+			p.prefetchChanges(chunk)
+		}
+		for _, change := range chunk {
+			p.publishChange(change)
+		}
+	}
+}
+
+func (p *publisher) publishChange(change *ledger.Change) {
 	sequence := change.Transaction.Sequence
-	if t.cells.Count() > 0 {
+	if p.cells.Count() > 0 {
 		addChangeToSchedules(change, func(cellName string) *agentpb.ScheduleUpdate {
-			return t.getUpdate(t.cells.Get(cellName), sequence)
+			return p.getUpdate(p.cells.Get(cellName), sequence)
 		})
+	}
+	for _, cell := range change.Transaction.Cells {
+		if p.cellPlatforms[cell.Name] = cell.Platform; cell.Deleted {
+			delete(p.cellPlatforms, cell.Name)
+		}
 	}
 	for _, task := range change.Tasks {
 		if isBeingRescued(task.Old) && !isBeingRescued(task.New) {
-			t.countMove(t.movePlatforms[task.Old.Id], -1, sequence)
-			delete(t.movePlatforms, task.Old.Id)
+			p.countMove(p.movePlatforms[task.Old.Id], -1, sequence)
+			delete(p.movePlatforms, task.Old.Id)
 		} else if !isBeingRescued(task.Old) && isBeingRescued(task.New) {
-			var platform string
-			// The leader's state is ahead of the change, and may have lost the cell.
-			if cell := state.Cell(task.New.Cell); cell != nil {
-				platform = cell.Record.Platform
-			}
-			t.movePlatforms[task.New.Id] = platform
-			t.countMove(platform, 1, sequence)
+			p.movePlatforms[task.New.Id] = p.cellPlatforms[task.New.Cell]
+			p.countMove(p.movePlatforms[task.New.Id], 1, sequence)
 		}
 	}
 }
@@ -144,30 +155,30 @@ type updateBlock struct {
 }
 
 // getUpdate returns the cell's pending update, advanced to sequence, or nil if cell is nil.
-func (t *sessionTable) getUpdate(cell *attachedCell, sequence uint64) *agentpb.ScheduleUpdate {
+func (p *publisher) getUpdate(cell *attachedCell, sequence uint64) *agentpb.ScheduleUpdate {
 	if cell == nil {
 		return nil
 	}
 	if cell.update == nil {
-		block := t.updates.New()
+		block := p.updates.New()
 		block.update.Cell, block.update.RemovedTaskIds = cell.name, block.removedTaskIDs[:0]
-		t.addUpdate(cell, &block.update)
+		p.addUpdate(cell, &block.update)
 	}
 	cell.update.Sequence = sequence
 	return cell.update
 }
 
 // countMove counts a move from platform, and tells its cells when the first begins or the last ends.
-func (t *sessionTable) countMove(platform string, delta int, sequence uint64) {
-	wasEvacuating := t.moveCounts[platform] > 0
-	t.moveCounts[platform] += delta
-	if flags := t.makeFlags(platform); flags.PlatformEvacuating != wasEvacuating {
-		for _, cell := range t.byPlatform[platform] {
-			t.getUpdate(cell, sequence).Flags = flags
+func (p *publisher) countMove(platform string, delta int, sequence uint64) {
+	wasEvacuating := p.moveCounts[platform] > 0
+	p.moveCounts[platform] += delta
+	if flags := p.makeFlags(platform); flags.PlatformEvacuating != wasEvacuating {
+		for _, cell := range p.byPlatform[platform] {
+			p.getUpdate(cell, sequence).Flags = flags
 		}
 	}
 }
 
-func (t *sessionTable) makeFlags(platform string) *agentpb.ScheduleFlags {
-	return &agentpb.ScheduleFlags{PlatformEvacuating: t.moveCounts[platform] > 0}
+func (p *publisher) makeFlags(platform string) *agentpb.ScheduleFlags {
+	return &agentpb.ScheduleFlags{PlatformEvacuating: p.moveCounts[platform] > 0}
 }

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -58,9 +56,8 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	sink := &streamSink{responses: make(chan *agentpb.SessionResponse, 1), closed: make(chan struct{})}
-	// Only the core's goroutine uses session.
-	var session *Session
-	if err := r.post(ctx, func() { session = r.core.OpenSession(sink) }); err != nil {
+	session := newSession(sink)
+	if err := r.post(ctx, func() { r.core.addSession(session) }); err != nil {
 		return err
 	}
 	defer func() { _ = r.post(context.Background(), func() { r.core.CloseSession(session) }) }()
@@ -68,11 +65,12 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 		var err error
 		for request := first; err == nil; request, err = stream.Recv() {
 			refusals := removeUnauthorized(request, authorize)
+			handleRequest := r.core.prepareSessionRequest(session, request)
 			err = r.post(ctx, func() {
 				for _, refusal := range refusals {
 					r.core.RefuseRegistration(session, refusal.Cell, refusal.Message)
 				}
-				r.core.HandleSessionRequest(session, request)
+				handleRequest()
 			})
 			if err != nil {
 				break
@@ -132,7 +130,7 @@ func sendInParts(stream SessionStream, response *agentpb.SessionResponse) error 
 			}
 			response.Updates, index, byteCount = response.Updates[index:], 0, 0
 		}
-		byteCount += proto.Size(response.Updates[index])
+		byteCount += response.Updates[index].SizeVT()
 	}
 	return stream.Send(response)
 }

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
+)
+
+// call is a group of commands that are answered together.
+type call struct {
+	commands []queuedCommand
+	lookup   *store.Lookup
+	results  []*ledgerpb.Result
+	// remaining counts the commands without a result.
+	remaining   int
+	arrivalTime int64
+	// done is nil once it has run.
+	done func([]*ledgerpb.Result, error)
+	// session is set if the commands are its registrations.
+	session *Session
+}
+
+// queuedCommand is one command of a call. It repeats in one cache line what queueing
+// and prefetching need, which is several pointers deep in the message.
+type queuedCommand struct {
+	command *ledgerpb.Command
+	call    *call
+	// next is the tenant's next command in the queue.
+	next                    *queuedCommand
+	tenantHash, requestHash uint64
+	// taskID is the task that a report concerns, or 0.
+	taskID        uint64
+	class         commandClass
+	index         int32
+	hasRequestKey bool
+}
+
+// newCall may run on any goroutine, best on the one that made the commands.
+func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*ledgerpb.Result, error)) *call {
+	c := &call{commands: make([]queuedCommand, len(commands)), lookup: lookup, results: make([]*ledgerpb.Result, len(commands)), done: done}
+	for index, command := range commands {
+		class, tenant := classifyCommand(command)
+		key := getRequestKey(command)
+		c.commands[index] = queuedCommand{
+			command: command, call: c, class: class, index: int32(index), taskID: getInstance(command.GetReport()).GetTaskId(),
+			tenantHash: hashindex.HashName(tenant), requestHash: ledger.HashRequest(key.Tenant, key.RequestID), hasRequestKey: key != store.RequestKey{},
+		}
+	}
+	return c
+}
+
+// getInstance returns the instance of a frequent kind of report, or nil. report may be nil.
+func getInstance(report *ledgerpb.Report) *ledgerpb.Instance {
+	switch kind := report.GetKind().(type) {
+	case *ledgerpb.Report_Exit:
+		return kind.Exit.GetInstance()
+	case *ledgerpb.Report_Checkpoint:
+		return kind.Checkpoint.GetInstance()
+	case *ledgerpb.Report_Progress:
+		return kind.Progress.GetInstance()
+	}
+	return nil
+}
+
+func (c *call) finish(err error) {
+	done := c.done
+	c.done, c.remaining = nil, 0
+	switch {
+	case done == nil:
+	case err != nil:
+		done(nil, err)
+	default:
+		done(c.results, nil)
+	}
+}

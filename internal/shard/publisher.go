@@ -1,0 +1,200 @@
+package shard
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/arena"
+	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
+)
+
+// Durations in milliseconds.
+const (
+	// keepaliveInterval leaves a maintenanceInterval of margin below agentpb.HeartbeatInterval.
+	keepaliveInterval = 400
+	// sendTimeout ends a session whose agent accepts nothing, which bounds its pending updates.
+	sendTimeout = 10_000
+)
+
+// publisher turns committed changes into the agents' responses. It runs on a
+// worker and never reads the ledger: it knows only what its jobs have told it.
+type publisher struct {
+	// wheel has one bucket for each millisecond of a maintenanceInterval. Thousands
+	// of keepalives sent at once would queue in front of replies and the log.
+	wheel      [maintenanceInterval][]*Session
+	wheelTime  int64
+	nextBucket int
+	// sessionCount is the only field that the Core reads.
+	sessionCount atomic.Int64
+
+	unsent       []*Session
+	cells        hashindex.Names[attachedCell]
+	byPlatform   map[string][]*attachedCell
+	updates      arena.Arena[updateBlock]
+	prefetchSink prefetch.Sink
+
+	// Followers keep the remaining fields too. movePlatforms holds the source platform of each task that is being rescued.
+	cellPlatforms map[string]string
+	movePlatforms map[uint64]string
+	moveCounts    map[string]int
+}
+
+// subscription is the publisher's part of a Session.
+type subscription struct {
+	sink SessionSink
+	// pending is the next response. It is non-nil while the session is in publisher.unsent.
+	pending *agentpb.SessionResponse
+	// updatedCells have an entry in pending.
+	updatedCells []*attachedCell
+	lastSendTime int64
+	isSinkClosed bool
+}
+
+// attachedCell is a cell whose schedule a session follows.
+type attachedCell struct {
+	name, platform string
+	session        *Session
+	// update is the cell's entry in the session's pending response, or nil.
+	update *agentpb.ScheduleUpdate
+}
+
+func newPublisher() *publisher {
+	return &publisher{
+		byPlatform:    map[string][]*attachedCell{},
+		cellPlatforms: map[string]string{},
+		movePlatforms: map[uint64]string{},
+		moveCounts:    map[string]int{},
+	}
+}
+
+// addPublisherJob queues run, which handles changeCount changes, for the publisher.
+func (c *Core) addPublisherJob(changeCount int, run func(*publisher)) {
+	p := c.publisher
+	c.publishingWorker.addJob(changeCount, func() { run(p) })
+}
+
+// flushPublisher starts the queued jobs, and sends the responses that result.
+func (c *Core) flushPublisher() {
+	now, shardCellCount := c.getTime(), c.state.CellCount()
+	c.addPublisherJob(0, func(p *publisher) {
+		p.maintainSessions(now)
+		p.sendResponses(now, shardCellCount)
+	})
+	c.publishingWorker.flushJobs(c.runInBackground)
+}
+
+func (p *publisher) addSession(session *Session, now int64) {
+	session.lastSendTime = now
+	p.wheel[p.nextBucket] = append(p.wheel[p.nextBucket], session)
+	p.nextBucket = (p.nextBucket + 1) % len(p.wheel)
+	p.sessionCount.Add(1)
+}
+
+func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleUpdate) {
+	session := cell.session
+	if session.isSinkClosed {
+		return
+	}
+	switch earlier := p.cells.Get(cell.name); {
+	case earlier != nil && earlier.session == session:
+		cell = earlier
+	case earlier != nil:
+		// If the earlier stream is the live one, it must not go on with a schedule that no longer changes.
+		p.closeSession(earlier.session)
+		fallthrough
+	default:
+		p.cells.Put(cell.name, cell)
+		p.byPlatform[cell.platform] = append(p.byPlatform[cell.platform], cell)
+		session.addCell(cell.name)
+	}
+	fullUpdate.Flags = p.makeFlags(cell.platform)
+	p.addUpdate(cell, fullUpdate)
+}
+
+func (p *publisher) addUpdate(cell *attachedCell, update *agentpb.ScheduleUpdate) {
+	response := p.getPending(cell.session)
+	response.Updates = append(response.Updates, update)
+	cell.update = update
+	cell.session.updatedCells = append(cell.session.updatedCells, cell)
+}
+
+func (p *publisher) answerReports(session *Session, reports []*agentpb.NumberedReport, results []*ledgerpb.Result) {
+	response, answers := p.getPending(session), make([]agentpb.ReportResult, len(reports))
+	response.Results = slices.Grow(response.Results, len(reports))
+	for index, numbered := range reports {
+		answer := &answers[index]
+		answer.Cell, answer.Number, answer.Refusal = numbered.Report.Cell, numbered.Number, results[index].Refusal
+		response.Results = append(response.Results, answer)
+	}
+}
+
+// getPending returns the session's next response.
+func (p *publisher) getPending(session *Session) *agentpb.SessionResponse {
+	if session.pending == nil {
+		session.pending = &agentpb.SessionResponse{}
+		p.unsent = append(p.unsent, session)
+	}
+	return session.pending
+}
+
+// sendResponses passes each pending response to its sink, if that is ready.
+func (p *publisher) sendResponses(now int64, shardCellCount int) {
+	p.unsent = slices.DeleteFunc(p.unsent, func(session *Session) bool {
+		if session.isSinkClosed || !session.sink.IsReady() {
+			return session.isSinkClosed
+		}
+		response := session.pending
+		response.LedgerTime, response.ShardCellCount = now, uint32(shardCellCount)
+		for _, cell := range session.updatedCells {
+			cell.update = nil
+		}
+		session.pending, session.updatedCells, session.lastSendTime = nil, session.updatedCells[:0], now
+		session.sink.Send(response)
+		return true
+	})
+}
+
+// maintainSessions schedules keepalives, and drops the closed and the stalled sessions, in the buckets that have become due.
+func (p *publisher) maintainSessions(now int64) {
+	for age := range min(now-p.wheelTime, maintenanceInterval) {
+		bucket := &p.wheel[(now-age)%maintenanceInterval]
+		previousCount := len(*bucket)
+		*bucket = slices.DeleteFunc(*bucket, func(session *Session) bool {
+			switch silence := now - session.lastSendTime; {
+			case silence >= sendTimeout && !session.sink.IsReady():
+				p.closeSession(session)
+			case silence >= keepaliveInterval:
+				p.getPending(session)
+			}
+			return session.isSinkClosed
+		})
+		p.sessionCount.Add(int64(len(*bucket) - previousCount))
+	}
+	p.wheelTime = now
+}
+
+func (p *publisher) closeSession(session *Session) {
+	if session.isSinkClosed {
+		return
+	}
+	session.isSinkClosed = true
+	session.isClosed.Store(true)
+	session.sink.Close()
+	for _, name := range session.listCells() {
+		cell := p.cells.Get(name)
+		p.cells.Delete(name)
+		p.byPlatform[cell.platform] = slices.DeleteFunc(p.byPlatform[cell.platform], func(other *attachedCell) bool { return other == cell })
+	}
+}
+
+func (p *publisher) closeSessions() {
+	for _, session := range slices.Concat(p.wheel[:]...) {
+		p.closeSession(session)
+	}
+	clear(p.wheel[:])
+	p.sessionCount.Store(0)
+	p.unsent = nil
+}
