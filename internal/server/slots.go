@@ -3,8 +3,8 @@ package server
 import (
 	"context"
 	"encoding/binary"
-	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -85,19 +85,20 @@ func (s *Server) importTasks(ctx context.Context, current *view, source uint32, 
 			Tenant: task.Tenant, RequestId: task.RequestId, Spec: task.Spec, HasOwner: true, ForwardTo: &owner, SlotTableVersion: current.SlotTableVersion,
 		}}})
 	}
+	var homes errgroup.Group
 	for home, batch := range commands {
-		results, err := s.executeBatch(ctx, home, batch)
-		if err != nil {
-			return err
-		}
-		for _, result := range results {
-			// A home that has the request ID with another spec has it all the same.
-			if err := convertRefusal(result); err != nil && status.Code(err) != codes.AlreadyExists {
-				return err
+		homes.Go(func() error {
+			results, err := s.executeBatch(ctx, home, batch)
+			for _, result := range results {
+				// A home that has the request ID with another spec has it all the same.
+				if err := convertRefusal(result); err != nil && status.Code(err) != codes.AlreadyExists {
+					return err
+				}
 			}
-		}
+			return err
+		})
 	}
-	return nil
+	return homes.Wait()
 }
 
 // queryBehindFence runs query on a state of shard whose slot fence is at least version.
@@ -113,56 +114,4 @@ func (s *Server) queryBehindFence(ctx context.Context, shard uint32, version uin
 		return nil, err
 	}
 	return s.query(ctx, shard, query)
-}
-
-// slotMover imports every request ID of the moving slots. Its progress is in
-// memory only, so the next leader of shard 0 starts from the beginning.
-type slotMover struct {
-	*Server
-	slotTableVersion uint64
-	// source is the previous home that is being read, and pageToken the position in it.
-	source    uint32
-	pageToken []byte
-}
-
-func (m *slotMover) copyRequestIDs(ctx context.Context) {
-	for current := m.loadView(); len(current.PreviousSlots) > 0 && m.listLedGroups()[0] != nil; current = m.loadView() {
-		if m.slotTableVersion != current.SlotTableVersion {
-			*m = slotMover{Server: m.Server, slotTableVersion: current.SlotTableVersion}
-		}
-		if err := m.advanceMove(ctx, current); err != nil {
-			m.logger.Info("slot move postponed", "source_shard", m.source, "error", err)
-			return
-		}
-	}
-}
-
-// advanceMove imports one page, or ends the move after the last.
-func (m *slotMover) advanceMove(ctx context.Context, current *view) error {
-	if m.source >= current.shardCount {
-		_, err := m.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-			if edited.SlotTableVersion == m.slotTableVersion {
-				edited.PreviousSlots = nil
-			}
-			return nil
-		})
-		return err
-	}
-	leaving := &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}
-	for index := range current.Slots {
-		homes := current.GetSlotHomes(index)
-		leaving.IsMember[index] = homes.IsMoving() && homes.Previous == m.source
-	}
-	if slices.Contains(leaving.IsMember, true) {
-		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: leaving}, PageSize: importPageSize, PageToken: m.pageToken}
-		nextPageToken, err := m.importPage(ctx, current, m.source, query)
-		if err != nil {
-			return err
-		}
-		m.pageToken = nextPageToken
-	}
-	if len(m.pageToken) == 0 {
-		m.source++
-	}
-	return nil
 }
