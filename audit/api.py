@@ -57,7 +57,8 @@ class Client:
         self.config: Json = json.loads(config_path.read_text())
         self.recorder = recorder
         self.tokens: dict[str, str] = {OPERATOR: self.config["operator_token"]}
-        self._context = ssl.create_default_context(cafile=config_path.parent / self.config["ca_file"])
+        self.ca_path = config_path.parent / self.config["ca_file"]
+        self._context = ssl.create_default_context(cafile=self.ca_path)
         self._idle_connections: dict[str, list[http.client.HTTPSConnection]] = {}
 
     def _connect(self, endpoint: str) -> http.client.HTTPSConnection:

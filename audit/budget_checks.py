@@ -2,14 +2,18 @@
 
 import bisect
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import groupby, pairwise
 from typing import NamedTuple
 
 from api import Json
 from history import (
+    CAPPED_ENERGY_WATT_HOURS,
     CAPPED_POWER_WATTS,
+    CAPPED_TASK_COUNT,
     CAPPED_TENANTS,
+    COUNT_TENANT,
+    ENERGY_TENANT,
     GRACE_SECONDS,
     NOMINAL_POWER_WATTS,
     History,
@@ -18,11 +22,13 @@ from history import (
     get_key,
     get_number,
     get_platform,
+    is_finished,
     parse_time,
 )
 
 RESOURCES = ("power", "heat")
 WATT_TOLERANCE = 0.001
+MAX_JOB_COUNT = 512
 # The leaders' clocks of two shards may differ by this much.
 CLOCK_TOLERANCE_SECONDS = 0.5
 
@@ -51,7 +57,7 @@ def find_excesses(cell: Json, segments: list[Json], resource: str, now: float) -
     for time, simultaneous in groupby(sorted(changes), key=lambda change: change[0]):
         reserved += sum(watts for _, watts in simultaneous)
         if reserved > WATT_TOLERANCE:
-            budget = get_limit_at(cell, resource, time) - cell[f"safety{resource.title()}Watts"]
+            budget = get_limit_at(cell, resource, time) - cell.get(f"safety{resource.title()}Watts", 0)
             if reserved > budget + WATT_TOLERANCE:
                 yield f"{reserved} W of {resource} after {time - now:.3f} s, of {budget} W"
 
@@ -63,7 +69,8 @@ def check_committed_budgets(history: History) -> Violations:
     reservations: dict[str, dict[Key, list[Json]]] = defaultdict(dict)
     for commit in history.commits[0]:
         touched = {cell["name"] for cell in commit.get("cells", [])}
-        cells |= {cell["name"]: cell for cell in commit.get("cells", [])}
+        # A cell has no timeline, and no budget, before its first publication.
+        cells |= {cell["name"]: {"timeline": [{"start": commit["time"]}]} | cell for cell in commit.get("cells", [])}
         for task in commit.get("tasks", []):
             for name, _ in list_reservations(tasks.get(get_key(task), {})):
                 reservations[name].pop(get_key(task), None)
@@ -175,22 +182,56 @@ def check_limit_cuts(history: History) -> Violations:
                     yield f"{cell['name']}: {reserved} W of {resource} reserved at {call['start']}, of {limit} W"
 
 
+def check_stale_telemetry(history: History) -> Violations:
+    """A cell whose publication has expired is marked, and held to 65% of its rated limit."""
+    return history.find_failed_probes("stale_cell")
+
+
+def check_cell_capacity(history: History) -> Violations:
+    """A cell's reservations fit its storage and its job slots."""
+    for call in history.list_method_calls("FleetService/ListCells"):
+        for cell in call["response"].get("cells", []):
+            is_full = get_number(cell, "reservedStorageBytes") > get_number(cell, "storageBytes")
+            if is_full or get_number(cell, "jobCount") > MAX_JOB_COUNT:
+                yield f"{cell['name']} is over its capacity at {call['start']}: {cell}"
+
+
+def get_duration(spec: Json) -> float:
+    return float(spec["duration"].removesuffix("s"))
+
+
+def compute_held_power(task: Json, _: float) -> float:
+    return float(task["spec"]["powerWatts"]) if any(segments for _, segments in list_reservations(task)) else 0
+
+
+def compute_held_energy(task: Json, time: float) -> float:
+    """Returns the least energy that a task with a reservation can still need at time, in watt-hours."""
+    run_time = time - parse_time(task["startedAt"]) if "startedAt" in task else 0
+    return compute_held_power(task, time) * max(0, get_duration(task["spec"]) - run_time) / 3600
+
+
 def check_quotas(history: History) -> Violations:
-    """A tenant's tasks that hold a reservation, also for a move, fit its running power over all shards."""
+    """Over all shards, a tenant's reserved power and energy, also for a move, and its live tasks fit its quota."""
     commits = sorted(history.commits[0], key=lambda commit: parse_time(commit["time"]))
     tolerance = CLOCK_TOLERANCE_SECONDS if any(commit.get("shard") for commit in commits) else 0
-    for tenant in CAPPED_TENANTS:
-        powers: dict[Key, float] = {}
+    quotas: list[tuple[str, int, Callable[[Json, float], float]]] = [
+        *((tenant, CAPPED_POWER_WATTS, compute_held_power) for tenant in CAPPED_TENANTS),
+        (ENERGY_TENANT, CAPPED_ENERGY_WATT_HOURS, compute_held_energy),
+        (COUNT_TENANT, CAPPED_TASK_COUNT, lambda *_: 1),
+    ]
+    for tenant, quota, compute_amount in quotas:
+        tasks: dict[Key, Json] = {}
         excess_start = None
         for commit in commits:
-            for task in (task for task in commit.get("tasks", []) if task["tenant"] == tenant):
-                powers.pop(get_key(task), None)
-                if any(segments for _, segments in list_reservations(task)):
-                    powers[get_key(task)] = task["spec"]["powerWatts"]
-            total, time = sum(powers.values()), parse_time(commit["time"])
-            excess_start = (excess_start or time) if total > CAPPED_POWER_WATTS else None
+            if changed := {get_key(task): task for task in commit.get("tasks", []) if task["tenant"] == tenant}:
+                tasks = {key: task for key, task in (tasks | changed).items() if not is_finished(task)}
+            elif not excess_start:
+                continue
+            time = parse_time(commit["time"])
+            total = round(sum(compute_amount(task, time) for task in tasks.values()), 4)
+            excess_start = (excess_start or time) if total > quota else None
             if excess_start and time >= excess_start + tolerance:
-                yield f"{tenant} holds {total} W from {excess_start}, of {CAPPED_POWER_WATTS} W"
+                yield f"{tenant} holds {total} from {excess_start}, with a quota of {quota}"
 
 
 def check_grants(history: History) -> Violations:
@@ -211,5 +252,5 @@ def check_grants(history: History) -> Violations:
             yield f"{key} started at {last['startedAt']}, before {spec['earliestStart']}"
         if last["state"] == "TASK_STATE_SUCCEEDED" and "synthetic" in spec:
             run_time = parse_time(last["finishedAt"]) - start
-            if run_time < float(spec["duration"].removesuffix("s")) - CLOCK_TOLERANCE_SECONDS:
+            if run_time < get_duration(spec) - CLOCK_TOLERANCE_SECONDS:
                 yield f"{key} succeeded after {run_time:.3f} s of {spec['duration']}"

@@ -7,7 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from api import Json
@@ -51,6 +51,10 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return Path(self.processes[name]["data_dir"])
 
+    def get_flag(self, name: str, flag: str) -> str:
+        arguments: list[str] = self.processes[name]["argv"]
+        return arguments[arguments.index(flag) + 1]
+
     def send_signal(self, names: list[str], number: signal.Signals) -> None:
         for name in names:
             if pid := self.processes[name]["pid"]:
@@ -67,11 +71,31 @@ class Cluster:
         for name in names:
             self.processes[name]["pid"] = 0
 
-    def start_processes(self, names: list[str]) -> None:
+    def start_processes(self, names: list[str], *flags: str) -> None:
         for name in names:
+            command = [*self.processes[name]["argv"], *flags]
             with (self.directory / "logs" / f"{name}.log").open("a") as log:
-                self._restarted.append(subprocess.Popen(self.processes[name]["argv"], stdout=log, stderr=log))
+                self._restarted.append(subprocess.Popen(command, stdout=log, stderr=log))
             self.processes[name]["pid"] = self._restarted[-1].pid
+
+    @contextlib.contextmanager
+    def override_flag(self, names: list[str], flag: str, value: str) -> Iterator[None]:
+        """Restarts the processes with the flag, and without it after the block."""
+        self.kill_processes(names)
+        self.start_processes(names, flag, value)
+        yield
+        self.kill_processes(names)
+        self.start_processes(names)
+
+    def add_agent(self, name: str) -> None:
+        """Joins and starts the agent of the cell name, with the flags of the first agent."""
+        template = self.agents[0]
+        self.processes[name] = json.loads(json.dumps(self.processes[template]).replace(template, name)) | {"pid": 0}
+        token = self.run_command("cluster", "join-token", "agent", name).stdout
+        command = [self.binary, "cluster", "join", "--credentials-dir", self.get_flag(name, "--credentials-dir")]
+        subprocess.run(list(map(str, command)), input=token, text=True, check=True, capture_output=True)
+        self.agents.append(name)
+        self.start_processes([name])
 
     def save_data(self, name: str) -> None:
         """Copies the data directory of a briefly paused process, for roll_back_data."""

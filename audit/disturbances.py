@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from api import OPERATOR, CallError, Json
@@ -35,6 +36,14 @@ class Disturber:
         start = self.change_limit(platforms, {"powerFactor": factor, "heatFactor": 1})
         self.client.recorder.record_event("limit", start=start, platforms=platforms, factor=factor)
 
+    @contextlib.contextmanager
+    def cut_below_safety_share(self) -> Iterator[None]:
+        self.set_limit(self.platforms, 0.05)
+        start = time.time()
+        yield
+        self.client.recorder.record_event("full_cut", start=start)
+        self.set_limit(self.platforms, 1)
+
     def play_forecast(self, announced_factor: float, true_factor: float, ramp_seconds: int) -> None:
         platforms = self.random.sample(self.platforms, (len(self.platforms) + 1) // 2)
         change = {"powerFactor": true_factor, "forecastPowerFactor": announced_factor}
@@ -52,6 +61,10 @@ class Disturber:
 
     def inject_wrong_forecast(self) -> None:
         self.play_forecast(0.8, 0.35, ramp_seconds=0)
+
+    def inject_full_cut(self) -> None:
+        with self.cut_below_safety_share():
+            time.sleep(GRACE_SECONDS + 2)
 
     def inject_heat_ramp(self) -> None:
         self.change_limit(self.platforms, {"heatFactor": 0.4, "ramp": "4s"})

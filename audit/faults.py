@@ -1,5 +1,6 @@
 """Fault sequences. Each stays within the conditions of docs/guarantees.md, and ends with every process running."""
 
+import json
 import operator
 import signal
 import time
@@ -9,7 +10,7 @@ from functools import partial
 
 from api import OPERATOR, RETRYABLE_CODES, CallError, Json
 from cluster import Cluster, wait_until
-from disturbances import Disturber, list_fault_names
+from disturbances import Disturber
 from history import GRACE_SECONDS, get_platform
 from workload import TENANTS, Workload
 
@@ -161,11 +162,8 @@ class Injector(Disturber):
         start, agents = time.time(), self.choose_agents(2)
         self.cluster.kill_processes(self.cluster.servers)
         self.cluster.send_signal(agents, signal.SIGSTOP)
-        self.set_limit(self.platforms, 0.05)
-        cut_start = time.time()
-        time.sleep(GRACE_SECONDS + 2)
-        self.client.recorder.record_event("full_cut", start=cut_start)
-        self.set_limit(self.platforms, 1)
+        with self.cut_below_safety_share():
+            time.sleep(GRACE_SECONDS + 2)
         self.cluster.send_signal(agents, signal.SIGCONT)
         self.cluster.start_processes(self.cluster.servers)
         self.record_outage(start)
@@ -265,6 +263,30 @@ class Injector(Disturber):
     def inject_add_shard(self) -> None:
         self.run_command("cluster", "add-shard", str(len(self.get_shards())), *self.cluster.servers)
 
+    def inject_add_shard_with_cells(self) -> None:
+        """A new shard gets three new platforms, and then its slots while a leader fails."""
+        shard, simulator = str(len(self.get_shards())), self.cluster.processes["simulator"]
+        platforms = [f"p{len(self.platforms) + index}" for index in range(3)]
+        cells = [f"{platform}-c{index}" for platform in platforms for index in range(3)]
+        self.workload.cells += cells
+        self.inject_add_shard()
+        for platform in platforms:
+            self.run_command("cluster", "add-platform", platform, "--shard", shard)
+        for cell in cells:
+            self.cluster.add_agent(cell)
+        fleet = json.loads(self.cluster.get_flag("simulator", "--fleet")) | {
+            "platforms": len(self.platforms) + len(platforms)
+        }
+        simulator["argv"] += ["--fleet", json.dumps(fleet)]
+        self.inject_restart_simulator()
+        wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+        self.platforms += platforms
+        with ThreadPoolExecutor() as pool:
+            rebalance = pool.submit(self.run_command, "cluster", "rebalance")
+            time.sleep(self.random.uniform(0, 0.5))
+            self.inject_kill_servers()
+            rebalance.result()
+
     def inject_move_slots_during_failovers(self) -> None:
         """The paused servers return with the previous slot table."""
         names = self.choose_minority()
@@ -287,9 +309,7 @@ class Injector(Disturber):
                 except CallError as error:
                     code = error.code
                     time.sleep(0.05)
-            self.client.recorder.record_event(
-                "access", case=case, endpoint=endpoint, code=code, expected_code=expected_code
-            )
+            self.workload.record_probe("access", f"{case} on {endpoint}", code, expected_code)
 
     def inject_revoke_token(self) -> None:
         """The revocation must also hold on a server whose disk is rolled back to before it."""
@@ -355,9 +375,9 @@ class Injector(Disturber):
             wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
 
 
-FAULT_NAMES = list_fault_names(Injector)
 # These need one cell in each agent process.
 CELL_FAULT_NAMES = {
+    "add_shard_with_cells",
     "kill_everything",
     "pause_platform",
     "wipe_agents",

@@ -18,10 +18,15 @@ class GrpcClient(Client):
 
     def __init__(self, relay_path: Path, config_path: Path, recorder: Recorder) -> None:
         super().__init__(config_path, recorder)
+        self.relay_path = relay_path
         self._relay = subprocess.Popen([relay_path, config_path], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self._call_ids = itertools.count()
         self._replies: dict[int, queue.SimpleQueue[Json]] = {}
         threading.Thread(target=self._dispatch_replies, daemon=True).start()
+
+    def close(self) -> None:
+        self._relay.kill()
+        self._relay.wait()
 
     def _dispatch_replies(self) -> None:
         assert self._relay.stdout

@@ -15,7 +15,10 @@ APPROVAL_THRESHOLD_WATTS = 600
 NOMINAL_POWER_WATTS = 2000
 # The first has this running power as its own quota, and the second as the policy's default.
 CAPPED_TENANTS, CAPPED_POWER_WATTS = ["capped", "capped-by-default"], 900
+ENERGY_TENANT, CAPPED_ENERGY_WATT_HOURS = "capped-energy", 1
+COUNT_TENANT, CAPPED_TASK_COUNT = "capped-count", 12
 FLOODING_TENANT = "flooding"
+REGISTER_TENANT = "register"
 # The time within which the ledger must follow a limit, or catch up after an outage.
 GRACE_SECONDS = 5
 FINAL_STATES = {f"TASK_STATE_{name}" for name in ("SUCCEEDED", "FAILED", "CANCELLED", "REJECTED")}
@@ -90,6 +93,11 @@ class History:
 
     def list_method_calls(self, method: str) -> list[Json]:
         return [call for call in self.events["call"] if call["method"] == method]
+
+    def find_failed_probes(self, kind: str) -> Violations:
+        for event in self.events[kind]:
+            if event["actual"] != event["expected"]:
+                yield f"{event['case']}: got {event['actual']}, expected {event['expected']}"
 
     def is_in_outage(self, time: float) -> bool:
         """Reports whether time is in an outage or its grace period."""

@@ -5,7 +5,7 @@ import json
 from itertools import pairwise
 
 from api import Json
-from history import GRACE_SECONDS, History, Key, Violations, get_number, get_platform
+from history import GRACE_SECONDS, History, Key, Violations, get_key, get_number, get_platform, parse_time
 
 
 def compute_digest(text: str) -> str:
@@ -32,6 +32,27 @@ def check_epochs(history: History) -> Violations:
             platforms = set(map(get_platform, holders))
             if get_number(new["spec"], "stateBytes") and (len(holders) < 3 or len(platforms) < 2):
                 yield f"{key}: checkpoint {version} has the holders {sorted(holders)}"
+
+
+def check_instances(history: History) -> Violations:
+    """P3: an instance starts once, on the cell of its epoch. Its start and exit outlive a broken sensor stream."""
+    issued = {(key, task.get("epoch"), task.get("cell")) for key, tasks in history.revisions.items() for task in tasks}
+    reported: dict[tuple[Key, str, str], Json] = {}
+    for event in (event for batch in history.events["job_events"] for event in batch["events"]):
+        key, kind = get_key(event), event["kind"].removeprefix("JOB_EVENT_KIND_")
+        if (key, event["epoch"], event["cell"]) not in issued:
+            yield f"{key}: epoch {event['epoch']} was not issued to {event['cell']}"
+        if reported.setdefault((key, event["epoch"], kind), event) != event and kind == "STARTED":
+            yield f"{key}: epoch {event['epoch']} started twice"
+    for breaks in history.events["sensor_breaks"]:
+        for key, task in history.final_tasks.items():
+            if task["state"] != "TASK_STATE_SUCCEEDED":
+                continue
+            is_within = (
+                breaks["start"] < parse_time(task["startedAt"]) < parse_time(task["finishedAt"]) < breaks["time"]
+            )
+            if is_within and not all((key, task["epoch"], kind) in reported for kind in ("STARTED", "EXITED")):
+                yield f"{key}: the start or exit of epoch {task['epoch']} was lost with a sensor stream"
 
 
 def get_final_outputs(history: History) -> dict[Key, dict[str, str]]:

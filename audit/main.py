@@ -1,6 +1,7 @@
 """Audits Umbra's promises from outside: runs clients while nodes fail, records it all, and checks the record."""
 
 import argparse
+import fileinput
 import itertools
 import json
 import random
@@ -13,11 +14,14 @@ from api import Client, Recorder
 from checks import CHECKS
 from cluster import Cluster
 from disturbances import Disturber, list_fault_names
-from faults import CELL_FAULT_NAMES, FAULT_NAMES, Injector
+from faults import CELL_FAULT_NAMES
 from grpc_api import GrpcClient
 from history import History, get_number
+from link_faults import LinkInjector
+from restore import RESTORE_CHECK_NAMES, play_restore
 from workload import Workload
 
+FAULT_NAMES = list_fault_names(LinkInjector)
 FINISH_TIMEOUT_SECONDS = 120
 PRINTED_VIOLATION_COUNT = 5
 
@@ -31,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     mode.add_argument("--check", action="store_true", help="only check the history that directory already has")
     parser.add_argument("--relay", type=Path, default=Path("relay"), help="the program that relay/main.go builds")
     parser.add_argument("--large", action="store_true", help="640 cells on orbits, in 40 processes")
+    parser.add_argument("--restore", action="store_true", help="restore a backup, in place of the faults")
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--seed", type=int, default=1)
@@ -56,7 +61,9 @@ def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:
     cluster = Cluster(arguments.binary.resolve(), arguments.directory.resolve() / "cluster", list(map(str, flags)))
     try:
         workload = create_workload(arguments, cluster.config_path, recorder)
-        injector = Injector(cluster, workload, arguments.seed)
+        injector = LinkInjector(cluster, workload, arguments.seed)
+        if arguments.restore:
+            return play_restore(injector)
         workload.start()
         for name in arguments.faults or fault_names:
             time.sleep(3)
@@ -94,13 +101,13 @@ def print_summary(history: History) -> None:
     print("outputs:", sum(len(event["outputs"]) for event in history.events["results"] if event["is_final"]))
 
 
-def check_history(path: Path) -> bool:
-    with path.open() as file:
-        history = History([json.loads(line) for line in file])
+def check_history(directory: Path, check_names: list[str]) -> bool:
+    with fileinput.input([directory / "history.jsonl", *directory.glob("outages.jsonl")]) as lines:
+        history = History([json.loads(line) for line in lines])
     print_summary(history)
     violation_count = 0
-    for name, check in CHECKS.items():
-        violations = list(dict.fromkeys(check(history)))
+    for name in check_names:
+        violations = list(dict.fromkeys(CHECKS[name](history)))
         violation_count += len(violations)
         print(f"{name}: {len(violations)} violations", *violations[:PRINTED_VIOLATION_COUNT], sep="\n    ")
     return violation_count == 0
@@ -112,7 +119,7 @@ def main() -> int:
     if not arguments.check:
         arguments.directory.mkdir(parents=True)
         (run_with_faults if arguments.binary else run_with_disturbances)(arguments, Recorder(path))
-    return 0 if check_history(path) else 1
+    return 0 if check_history(arguments.directory, RESTORE_CHECK_NAMES if arguments.restore else list(CHECKS)) else 1
 
 
 if __name__ == "__main__":

@@ -7,7 +7,9 @@ from itertools import compress
 from api import RETRYABLE_CODES, Json
 from history import (
     APPROVAL_THRESHOLD_WATTS,
+    COUNT_TENANT,
     FLOODING_TENANT,
+    REGISTER_TENANT,
     History,
     Key,
     Violations,
@@ -110,6 +112,7 @@ def check_idempotency(history: History) -> Violations:
 
 def check_watches(history: History) -> Violations:
     """Each watcher gets every revision once and in order, up to the final one."""
+    yield from history.find_failed_probes("python_watch")
     for watcher, commits in history.commits.items():
         last_revisions: dict[Key, int] = defaultdict(int)
         for task in (task for commit in commits for task in commit.get("tasks", [])):
@@ -160,10 +163,11 @@ def check_selective_watches(history: History) -> Violations:
 
 def check_operator_writes(history: History) -> Violations:
     """A write that succeeded is read until a later one replaces it, and never takes effect again after that."""
+    yield from history.find_failed_probes("delayed_write")
     writes = {
         call["request"]["quota"]["liveTasks"]: call
         for call in history.list_method_calls("TenantService/SetQuota")
-        if call["code"] == "ok" and "liveTasks" in call["request"]["quota"]
+        if call["code"] == "ok" and call["request"]["tenant"] == REGISTER_TENANT
     }
     for read in history.list_method_calls("TenantService/GetTenant"):
         value = get_number(read["response"].get("quota", {}), "liveTasks")
@@ -242,7 +246,9 @@ def check_accounting(history: History) -> Violations:
 
 def check_overload(history: History) -> Violations:
     """A flood leaves other tenants 90% of their answers, and has no effect 10 s after its end."""
-    submissions = history.list_method_calls("TaskService/SubmitTask")
+    submissions = [
+        call for call in history.list_method_calls("TaskService/SubmitTask") if call["tenant"] != COUNT_TENANT
+    ]
     refused = [call for call in submissions if call["code"] == "resource_exhausted"]
     floods = history.events["flood"]
     for flood in floods:
@@ -259,9 +265,7 @@ def check_overload(history: History) -> Violations:
 
 def check_access(history: History) -> Violations:
     """Each server accepts exactly the valid tokens, and a tenant reads no task of another."""
-    for event in history.events["access"]:
-        if event["code"] != event["expected_code"]:
-            yield f"{event['endpoint']}: {event['case']} got {event['code']}, expected {event['expected_code']}"
+    return history.find_failed_probes("access")
 
 
 def check_errors(history: History) -> Violations:
@@ -270,7 +274,7 @@ def check_errors(history: History) -> Violations:
         is_key_retired = any(
             step["start"] <= event["time"] <= step["time"] for step in history.events["key_retirement"]
         )
-        if event["method"] == "WatchTasks" and event["code"] == "unauthenticated" and is_key_retired:
+        if event["method"] in ("WatchTasks", "PythonClient") and event["code"] == "unauthenticated" and is_key_retired:
             continue
         if event["code"] not in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
             yield f"{event['method']} at {event['time']}: {event['message']}"

@@ -6,17 +6,34 @@ from typing import Any
 
 from api import Json
 from checks import CHECKS
-from history import CAPPED_POWER_WATTS, CAPPED_TENANTS, FLOODING_TENANT, History
+from history import (
+    CAPPED_POWER_WATTS,
+    CAPPED_TASK_COUNT,
+    CAPPED_TENANTS,
+    COUNT_TENANT,
+    ENERGY_TENANT,
+    FLOODING_TENANT,
+    REGISTER_TENANT,
+    History,
+)
 from job_checks import compute_digest
 
 Events = dict[str, Json]
 KEY = ["example", "chain-1"]
 ORIGIN = 1_798_761_600.0  # 2027-01-01T00:00:00Z
 DELETE = object()
+# The check that reads each kind of probe.
+PROBE_CHECKS = {"access": "access", "validation": "validation", "stale_cell": "stale_telemetry"}
+PROBE_CHECKS |= {"delayed_write": "operator_writes", "python_watch": "watches"}
 
 
 def format_time(second: int) -> str:
     return f"2027-01-01T00:00:{second:02}Z"
+
+
+def build_job_event(kind: str, time: int = 0) -> Json:
+    instance = {"tenant": KEY[0], "requestId": KEY[1], "epoch": "1", "cell": "p0-c0"}
+    return instance | {"kind": f"JOB_EVENT_KIND_{kind}", "timeUnixNanos": str(time)}
 
 
 def build_events() -> Events:
@@ -48,6 +65,7 @@ def build_events() -> Events:
     }
     cell = {"name": "p0-c0", "platform": "p0", "powerLimitWatts": 2000, "heatLimitWatts": 1900}
     cell |= {"safetyPowerWatts": 200, "safetyHeatWatts": 200, "reservedPowerWatts": 200, "reservedHeatWatts": 200}
+    cell["state"] = "CELL_STATE_READY"
     cell["timeline"] = [
         {"start": format_time(second), "powerLimitWatts": watts, "heatLimitWatts": 1900}
         for second, watts in ((0, 2000), (8, 1000))
@@ -78,7 +96,9 @@ def build_events() -> Events:
         return sample | {"powerLimitMilliwatts": limit_watts * 1000, "powerMilliwatts": load_watts * 1000}
 
     def build_write(time: int, value: int) -> Json:
-        return build_call(time, "TenantService/SetQuota", {"quota": {"liveTasks": value}}, {})
+        return build_call(
+            time, "TenantService/SetQuota", {"tenant": REGISTER_TENANT, "quota": {"liveTasks": value}}, {}
+        )
 
     samples = [build_sample(*values) for values in ((0, 2000, 1500), (10, 1000, 1500), (14, 1000, 900), (30, 1000, 0))]
     forecast = {"start": ORIGIN + 8, "end": ORIGIN + 8, "platforms": ["p0"], "factor": 0.5}
@@ -96,7 +116,9 @@ def build_events() -> Events:
             "requestIds": [KEY[1]],
             "responses": [{"sequences": ["1"]}, {"sequences": ["2"], "commits": [build_commit(2, running)["commit"]]}],
         },
-        "access": {"kind": "access", "case": "", "endpoint": "", "code": "ok", "expected_code": "ok"},
+        **{kind: {"kind": kind, "case": "", "actual": "ok", "expected": "ok"} for kind in PROBE_CHECKS},
+        "jobs": {"kind": "job_events", "events": [build_job_event("STARTED"), build_job_event("EXITED")]},
+        "breaks": {"kind": "sensor_breaks", "start": ORIGIN, "time": ORIGIN + 9},
         "submit": build_call(1, "TaskService/SubmitTask", {"spec": spec}, {"task": pending}),
         "approve": build_call(2, "TaskService/ApproveTask", {"approved": True}, {"task": running}),
         "get": build_call(4, "TaskService/GetTask", {}, {"task": finished}),
@@ -107,7 +129,14 @@ def build_events() -> Events:
         "listing": {"kind": "listing", "start": ORIGIN + 5, "listed": [[*KEY, 3]]},
         "limit": {"kind": "limit", "start": ORIGIN + 10, "platforms": ["p0"], "factor": 0.5},
         "fault": {"kind": "fault", "name": "kill_servers", "is_recovered": True, "exited": []},
-        "command": {"kind": "command", "arguments": [], "exit_code": 0, "stderr": ""},
+        "command": {
+            "kind": "command",
+            "arguments": ["cluster", "resume"],
+            "start": ORIGIN + 1,
+            "exit_code": 0,
+            "stderr": "",
+        },
+        "pause": {"kind": "command", "arguments": ["cluster", "pause"], "time": ORIGIN, "exit_code": 0},
         "early": {
             "kind": "results",
             "key": KEY,
@@ -146,7 +175,15 @@ CAPPED_TASK = {
     "tenant": CAPPED_TENANTS[0],
     "requestId": "large",
     "move": {"reservation": [{}]},
-    "spec": {"powerWatts": CAPPED_POWER_WATTS + 1},
+    "state": "TASK_STATE_MOVING",
+    "spec": {"powerWatts": CAPPED_POWER_WATTS + 1, "duration": "4s"},
+}
+COUNTED_TASKS = [CAPPED_TASK | {"tenant": COUNT_TENANT, "requestId": str(n)} for n in range(CAPPED_TASK_COUNT + 1)]
+UNBACKED_DEFERRAL = {
+    "version": "1",
+    "outcome": "OUTCOME_DEFERRED",
+    "reason": {"code": ""},
+    "window": {"start": "", "reserved": True},
 }
 MUTATIONS: list[tuple[str, str, Any]] = [
     ("decisions", "final.decisions.1.version", "3"),
@@ -170,7 +207,24 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("selective_watches", "selective.requestIds", ["other"]),
     ("operator_writes", "read.response.quota.liveTasks", "1"),
     ("overload", "submit.code", "resource_exhausted"),
-    ("access", "access.code", "unauthenticated"),
+    *((name, f"{kind}.actual", "other") for kind, name in PROBE_CHECKS.items()),
+    ("decision_contents", "running.commit.tasks.0.decision.reason.code", "REASON_CODE_INSUFFICIENT_HEAT"),
+    ("decision_contents", "running.commit.tasks.0.decision.outcome", "OUTCOME_ACCEPTED_WITH_CHANGES"),
+    ("decision_contents", "pending.commit.tasks.0.decision.outcome", "OUTCOME_DEFERRED"),
+    ("decision_contents", "pending.commit.tasks.0.decision.outcome", "OUTCOME_ACCEPTED"),
+    ("decision_contents", "pending.commit.tasks.0.decision", UNBACKED_DEFERRAL),
+    ("shard_order", "finished.commit.shard", 1),
+    ("shard_order", "finished.commit.time", format_time(1)),
+    ("starts", "running.commit.cells.0.state", "CELL_STATE_DRAINING"),
+    ("starts", "running.commit.tasks.0.decision.outcome", "OUTCOME_DEFERRED"),
+    ("starts", "command.start", ORIGIN + 3),
+    ("cell_capacity", "cells.response.cells.0.reservedStorageBytes", "1"),
+    ("cell_capacity", "cells.response.cells.0.jobCount", 513),
+    ("instances", "jobs.events.0.cell", "p1-c0"),
+    ("instances", "jobs.events", [build_job_event("STARTED")]),
+    ("instances", "jobs.events", [build_job_event(kind, time) for kind in ("STARTED", "EXITED") for time in (1, 2)]),
+    ("quotas", "running.commit.tasks", [CAPPED_TASK | {"tenant": ENERGY_TENANT}]),
+    ("quotas", "running.commit.tasks", COUNTED_TASKS),
     ("lifecycle", "running.commit.tasks.0.state", "TASK_STATE_FAILED"),
     ("lifecycle", "finished.commit.tasks.0.state", "TASK_STATE_CANCELLED"),
     ("lifecycle", "approve.method", "TaskService/CancelTask"),

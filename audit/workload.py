@@ -19,19 +19,28 @@ from cluster import wait_until
 from grpc_api import GrpcClient
 from history import (
     APPROVAL_THRESHOLD_WATTS,
+    CAPPED_ENERGY_WATT_HOURS,
     CAPPED_POWER_WATTS,
+    CAPPED_TASK_COUNT,
     CAPPED_TENANTS,
+    COUNT_TENANT,
+    ENERGY_TENANT,
     FLOODING_TENANT,
+    REGISTER_TENANT,
     Key,
     get_key,
     is_finished,
 )
+from python_canary import run_python_canary
 
 TENANTS = ["example", "korin-survey"]
 JOB_DIRECTORY = Path(__file__).parent / "jobs"
 # A canary is a small task with a distant deadline that nobody cancels, so it must succeed.
-CANARY_COUNTS = {"chain": 5, "retry": 1, "fold": 3, "synthetic": 6}
+CANARY_COUNTS = {"chain": 5, "retry": 1, "fold": 2, "long-fold": 3, "synthetic": 6}
 CANARY_DEADLINE_SECONDS = 3000
+# Request IDs that differ only in these are different tasks.
+ID_SUFFIXES = ["\u00e9", "e\u0301", "\u00c9", "\u00e9 ", "\u00e9\0", "\u00e9/" + "x" * 230]
+MALFORMED_FIELDS = {"powerWatts": -1, "minPowerWatts": 1e6, "duration": "-1s", "deadline": None, "stateBytes": -1}
 
 
 def format_time(offset_seconds: float) -> str:
@@ -60,11 +69,15 @@ class Workload:
         self.observers: list[threading.Thread] = []
 
     def configure_tenants(self) -> None:
-        for tenant in [*TENANTS, FLOODING_TENANT, *CAPPED_TENANTS]:
+        for tenant in [*TENANTS, FLOODING_TENANT, *CAPPED_TENANTS, ENERGY_TENANT, COUNT_TENANT]:
             self.client.tokens[tenant] = self.client.create_token(tenant)["token"]
-        own_quotas = dict.fromkeys([*TENANTS, FLOODING_TENANT], 10**9) | {CAPPED_TENANTS[0]: CAPPED_POWER_WATTS}
-        for tenant, watts in own_quotas.items():
-            request = {"tenant": tenant, "quota": {"runningPowerWatts": watts}}
+        own_quotas: dict[str, Json] = {tenant: {} for tenant in [*TENANTS, FLOODING_TENANT]} | {
+            CAPPED_TENANTS[0]: {"runningPowerWatts": CAPPED_POWER_WATTS},
+            ENERGY_TENANT: {"reservedEnergyWattHours": CAPPED_ENERGY_WATT_HOURS},
+            COUNT_TENANT: {"liveTasks": CAPPED_TASK_COUNT},
+        }
+        for tenant, quota in own_quotas.items():
+            request = {"tenant": tenant, "quota": {"runningPowerWatts": 10**9} | quota}
             self.client.call_with_retries(OPERATOR, "TenantService/SetQuota", request)
         default_quota = {"runningPowerWatts": CAPPED_POWER_WATTS}
         policy = {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS, "defaultQuota": default_quota}
@@ -80,10 +93,14 @@ class Workload:
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
         actions += [self.submit_excessive_job] + [self.watch_selection] * 4
+        actions += [self.run_python_job, self.submit_counted_fillers, self.submit_invalid_requests]
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
         for thread in self.observers + self.submitters:
             thread.daemon = True
             thread.start()
+
+    def record_probe(self, kind: str, case: str, actual: object, expected: object) -> None:
+        self.record_event(kind, case=case, actual=actual, expected=expected)
 
     def repeat_action(self, action: Callable[[], None]) -> None:
         while self.is_submitting:
@@ -129,13 +146,17 @@ class Workload:
             self.watched_keys.add(get_key(task))
 
     def watch_meters(self) -> None:
-        """Records the simulator's samples, and the end of each stream of them."""
+        """Records the simulator's samples, the starts and exits of jobs, and the end of each stream."""
         endpoint = self.client.config["simulator_endpoint"]
         while self.is_watching:
             with contextlib.suppress(CallError):
                 for response in self.client.read_stream(OPERATOR, "SimulatorService/Observe", {}, endpoint):
                     if "samples" in response:
                         self.record_event("meters", samples=response["samples"])
+                    if events := [
+                        e for e in response.get("jobEvents", []) if e["kind"].endswith(("STARTED", "EXITED"))
+                    ]:
+                        self.record_event("job_events", events=events)
             self.record_event("meters", samples=[])
             time.sleep(0.1)
 
@@ -148,11 +169,11 @@ class Workload:
 
     def write_register(self) -> None:
         """Counts up in the quota of a tenant without tasks."""
-        request = {"tenant": "register", "quota": {"liveTasks": next(self.write_numbers)}}
+        request = {"tenant": REGISTER_TENANT, "quota": {"liveTasks": next(self.write_numbers)}}
         self.grpc_client.call_once(OPERATOR, "TenantService/SetQuota", request)
 
     def read_register(self) -> None:
-        self.choose_client().call_once(OPERATOR, "TenantService/GetTenant", {"tenant": "register"})
+        self.choose_client().call_once(OPERATOR, "TenantService/GetTenant", {"tenant": REGISTER_TENANT})
 
     def read_listing(self) -> None:
         """Pages through every task, on changing servers. Only the keys and revisions are recorded."""
@@ -168,7 +189,7 @@ class Workload:
 
     def submit_fillers(self) -> None:
         """Submits short tasks in a random form. Together these ask for more than the fleet's power."""
-        tenant = self.random.choices([*TENANTS, *CAPPED_TENANTS], [6, 5, 1, 1])[0]
+        tenant = self.random.choices([*TENANTS, *CAPPED_TENANTS, ENERGY_TENANT], [6, 5, 1, 1, 1])[0]
         requests = [self.build_filler() for _ in range(self.random.randint(1, 2) * self.load_factor)]
         self.requests += [(tenant, request) for request in requests]
         form = self.random.choice(["unary", "unary", "batch", "batch", "stream"])
@@ -200,7 +221,38 @@ class Workload:
         }
         if choose.random() < 0.1:
             spec["earliestStart"] = format_time(choose.uniform(0, 3))
-        return {"requestId": f"task-{next(self.request_numbers)}", "spec": spec}
+        number, suffix_index = divmod(next(self.request_numbers), len(ID_SUFFIXES))
+        return {"requestId": f"task-{number}-{ID_SUFFIXES[suffix_index]}", "spec": spec}
+
+    def submit_counted_fillers(self) -> None:
+        """Submits more tasks than the tenant's quota of live tasks."""
+        self.client.submit_batch(COUNT_TENANT, [self.build_filler() for _ in range(4)], is_unordered=False)
+        time.sleep(0.5)
+
+    def probe_error(self, method: str, request: Json, expected_code: str, field: str = "") -> None:
+        try:
+            self.client.send_call(TENANTS[0], method, request, self.random.choice(self.client.config["endpoints"]))
+            actual = "ok"
+        except CallError as error:
+            if error.code in RETRYABLE_CODES:
+                raise
+            actual = error.code if field.lower() in str(error).replace("_", "").lower() else str(error)
+        self.record_probe("validation", f"{method} {field}", actual, expected_code)
+
+    def submit_invalid_requests(self) -> None:
+        """Sends a malformed request, a plan and an impossible request, of which only the last creates a task."""
+        request, (field, value) = self.build_filler(), self.random.choice(list(MALFORMED_FIELDS.items()))
+        spec = request["spec"]
+        self.probe_error("TaskService/SubmitTask", request | {"spec": spec | {field: value}}, "invalid_argument", field)
+        self.choose_client().call_once(TENANTS[0], "TaskService/PlanTask", {"spec": spec})
+        self.probe_error("TaskService/GetTask", {"requestId": request["requestId"]}, "not_found")
+        impossible: list[Json] = [{"deadline": format_time(-60)}]
+        if len(self.cells) == self.cell_count:  # A new cell's capacity is unknown until its first publication.
+            impossible.append({"powerWatts": 5000, "minPowerWatts": 5000})
+        request["spec"] = spec | {"earliestStart": None} | self.random.choice(impossible)
+        task = self.choose_client().call_once(TENANTS[0], "TaskService/SubmitTask", request)["task"]
+        self.record_probe("validation", request["requestId"], task["decision"]["outcome"], "OUTCOME_REJECTED")
+        time.sleep(1)
 
     def race_request(self) -> None:
         """Repeats, contradicts, reads, cancels or answers a submission, which may still be in flight."""
@@ -237,8 +289,11 @@ class Workload:
         return digest
 
     def build_canary_spec(self, tenant: str, request_id: str, job: str) -> Json:
-        step_count = self.random.randint(8, 25)
+        # A long job outlasts a fault, and a critical one is the last that a cell sheds.
+        is_long, job = job.startswith("long-"), job.removeprefix("long-")
+        step_count = self.random.randint(8, 25) * (6 if is_long else 1)
         spec: Json = {
+            "priority": "PRIORITY_CRITICAL" if is_long else "PRIORITY_STANDARD",
             "powerWatts": 40,
             "minPowerWatts": 20,
             "duration": f"{step_count // 2}s",
@@ -273,16 +328,24 @@ class Workload:
         self.client.call_with_retries(tenant, "TaskService/SubmitTask", {"requestId": request_id, "spec": spec})
         wait_until(lambda: not self.is_submitting, 10)
 
+    def submit_canary(self, tenant: str, job: str) -> Json:
+        request_id = f"{job}-{next(self.request_numbers)}"
+        request = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, job)}
+        return dict(self.client.call_with_retries(tenant, "TaskService/SubmitTask", request)["task"])
+
     def run_canary(self, job: str) -> None:
         """Submits a canary, and reads its outputs and logs until it finishes."""
-        tenant, request_id = self.random.choice(TENANTS), f"{job}-{next(self.request_numbers)}"
-        request = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, job)}
-        self.client.call_with_retries(tenant, "TaskService/SubmitTask", request)
+        key = get_key(self.submit_canary(self.random.choice(TENANTS), job))
         while self.is_submitting:
             time.sleep(2)
-            self.read_results((tenant, request_id), has_logs=job != "synthetic", is_final=False)
-            if (tenant, request_id) not in self.live_keys:
+            self.read_results(key, has_logs=job != "synthetic", is_final=False)
+            if key not in self.live_keys:
                 return
+
+    def run_python_job(self) -> None:
+        tenant, request_id = self.random.choice(TENANTS), f"python-{next(self.request_numbers)}"
+        request = {"requestId": request_id, "spec": self.build_canary_spec(tenant, request_id, "chain")}
+        run_python_canary(self.client, tenant, request, lambda: self.is_submitting)
 
     def read_results(self, key: Key, has_logs: bool, is_final: bool) -> bool:
         """Records a task's outputs and stdout, and reports whether a retry is pointless."""

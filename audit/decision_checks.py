@@ -1,0 +1,71 @@
+"""The promises about what a decision says, and about when and where a job may start."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from api import Json
+from history import History, Key, Violations, get_key, get_number, parse_time
+
+
+def find_decision_faults(task: Json) -> Iterator[str]:
+    """Compares the decision of a revision that made it with the revision's spec and reservation."""
+    decision, segments = task["decision"], task.get("reservation", [])
+    outcome, reason = decision["outcome"].removeprefix("OUTCOME_"), decision["reason"]
+    if reason["code"].startswith("REASON_CODE_INSUFFICIENT_") and not (
+        reason.get("resource") and reason.get("requested")
+    ):
+        yield "names no resource or amount"
+    if outcome.startswith("ACCEPTED") and ("changes" in decision) != (outcome == "ACCEPTED_WITH_CHANGES"):
+        yield "has changes that contradict its outcome"
+    if outcome == "DEFERRED" and "start" not in decision.get("window", {}):
+        yield "proposes no window"
+    if outcome == "DEFERRED" and decision.get("window", {}).get("reserved") and not (segments or "move" in task):
+        yield "has a reserved window without a reservation"
+    if outcome == "ACCEPTED" and decision["version"] == "1":
+        powers = {segment.get("powerWatts") for segment in segments} - {None}
+        if powers != {task["spec"]["powerWatts"]} or any(old["end"] != new["start"] for old, new in pairwise(segments)):
+            yield "does not grant the request unchanged"
+
+
+def check_decision_contents(history: History) -> Violations:
+    """A reason has its quantities, a deferral its window, and an acceptance the request's power or its changes."""
+    for key, revisions in history.revisions.items():
+        deciding = {task["decision"]["version"]: task for task in reversed(revisions)}
+        for task in deciding.values():
+            for fault in find_decision_faults(task):
+                yield f"{key}: a decision {fault}: {task['decision']}"
+
+
+def check_shard_order(history: History) -> Violations:
+    """P5: one shard makes all of a task's revisions, and its time never decreases."""
+    owners: dict[Key, int] = {}
+    times: dict[int, float] = {}
+    for commit in history.commits[0]:
+        shard, time = get_number(commit, "shard"), parse_time(commit["time"])
+        if time < times.get(shard, 0):
+            yield f"commit {commit['sequence']} of shard {shard} has an earlier time than its predecessor"
+        times[shard] = time
+        for key in map(get_key, commit.get("tasks", [])):
+            if owners.setdefault(key, shard) != shard:
+                yield f"{key} has revisions on the shards {owners[key]} and {shard}"
+
+
+def check_starts(history: History) -> Violations:
+    """A job first starts under an accepting decision, on a ready cell, and not while admission is paused."""
+    commands = {tuple(event["arguments"]): event for event in history.events["command"]}
+    pause, resume = commands.get(("cluster", "pause")), commands.get(("cluster", "resume"))
+    states: dict[str, str] = {}
+    started: set[Key] = set()
+    for commit in history.commits[0]:
+        states |= {cell["name"]: cell["state"] for cell in commit.get("cells", [])}
+        for task in (task for task in commit.get("tasks", []) if "epoch" in task and get_key(task) not in started):
+            started.add(get_key(task))
+            state, outcome = states.get(task["cell"], "CELL_STATE_READY"), task["decision"]["outcome"]
+            is_paused = bool(pause and resume and pause["time"] < parse_time(commit["time"]) < resume["start"])
+            if is_paused or state != "CELL_STATE_READY" or not outcome.startswith("OUTCOME_ACCEPTED"):
+                yield f"{get_key(task)} started under {outcome}, on a cell in {state}, with is_paused={is_paused}"
+
+
+def check_validation(history: History) -> Violations:
+    """A malformed request names its field, an impossible one is rejected, and neither an error nor a plan commits."""
+    return history.find_failed_probes("validation")
