@@ -104,12 +104,13 @@ func TestVoteOfRestartedReplicaDoesNotCount(t *testing.T) {
 	}
 }
 
-// TestLeaderDoesNotSpinOnShrunkenLog withholds the pongs from which a wiped replica
+// TestLeaderDoesNotSpinOnShrunkenLog withholds the pongs from which a rolled-back replica
 // would learn that it must request a new term. Meanwhile it rejects every append.
 func TestLeaderDoesNotSpinOnShrunkenLog(t *testing.T) {
 	const tickCount, maxAppendCount = 30, 30
 	g := newManualGroup(t, "a", "b", "c")
 	requireNoError(t, g.fs.RemoveAll("c"))
+	requireNoError(t, Bootstrap(g.fs, "c", g.names))
 	g.startNode("c")
 	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
 	appendCount := 0

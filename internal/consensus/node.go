@@ -127,7 +127,6 @@ type Node struct {
 	snapshotPhase snapshotPhase
 
 	delivered        Position
-	durableIndex     uint64
 	events           []Event
 	applyResponses   []*raftpb.Message // stepped once the events are taken
 	messages         []Message

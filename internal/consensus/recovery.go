@@ -184,7 +184,7 @@ func (n *Node) adoptNewGeneration() {
 	}
 	n.state = &consensuspb.State{LogLost: true}
 	n.storage.reset(nil)
-	n.delivered, n.durableIndex = Position{}, 0
+	n.delivered, n.storage.durableIndex = Position{}, 0
 	n.writes.updates = append(n.writes.updates, logUpdate{
 		records: []wal.Record{{Type: recordReset, Payload: &consensuspb.Base{}}, n.encodeState()},
 	})

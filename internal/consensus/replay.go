@@ -185,7 +185,7 @@ func (n *Node) indexEntries(r *replay) error {
 		storage.recordMembership(storage.getSlot(index).cached)
 	}
 	storage.evictThrough(durable.Index)
-	n.delivered, n.durableIndex = durable, durable.Index
+	n.delivered, n.storage.durableIndex = durable, durable.Index
 	n.state.Commit = max(n.state.Commit, durable.Index)
 	if n.state.Term < storage.base.Term {
 		n.state.Term, n.state.Vote = storage.base.Term, 0
@@ -202,7 +202,7 @@ func (n *Node) forceRecovery(durable Position) error {
 			return errors.New("forced recovery needs a replica that holds data, and this one is empty")
 		}
 		storage.reset(&consensuspb.Base{Index: durable.Index, Term: durable.Term})
-		n.delivered, n.durableIndex = durable, durable.Index
+		n.delivered, n.storage.durableIndex = durable, durable.Index
 	}
 	// The wall time orders recoveries that were forced on different replicas.
 	generation := max(storage.memberships[0].GetGeneration()+1, uint64(max(0, n.config.Clock().WallUnixNanoseconds)))

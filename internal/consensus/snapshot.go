@@ -114,7 +114,7 @@ func (n *Node) acceptSnapshot(snapshot *raftpb.Snapshot) *consensuspb.Base {
 
 func (n *Node) beginInstall(base *consensuspb.Base) {
 	n.logger.Info("installing a snapshot", "index", base.Index)
-	n.snapshotPhase, n.delivered, n.durableIndex = snapshotInstalling, getBasePosition(base), base.Index
+	n.snapshotPhase, n.delivered, n.storage.durableIndex = snapshotInstalling, getBasePosition(base), base.Index
 	n.events = append(n.events, Event{Kind: EventSnapshot, Position: n.delivered})
 }
 

@@ -72,7 +72,7 @@ func (n *Node) Status() Status {
 		FirstIndex:   n.storage.base.Index + 1,
 		CommitIndex:  n.state.Commit,
 		LastIndex:    n.last.Index,
-		DurableIndex: n.durableIndex,
+		DurableIndex: n.storage.durableIndex,
 	}
 	for _, name := range listMembers(n.newestMembership) {
 		status.Members = append(status.Members, n.getMemberStatus(name))

@@ -33,6 +33,8 @@ type logStorage struct {
 	memberships []*consensuspb.Membership
 	baseBytes   int64  // cumulativeBytes of the entry at base
 	evicted     uint64 // entries up to this index have left the cache
+	// durableIndex is the last entry that the state machine holds durably.
+	durableIndex uint64
 	// readBackBytes have been read back since the last tick.
 	readBackBytes int64
 	// reportsCompacted makes Term fail for every index; see replaceLostLog.
@@ -204,8 +206,9 @@ func (s *logStorage) LastIndex() (uint64, error) { return s.getLastIndex(), nil 
 // FirstIndex implements raft.Storage.
 func (s *logStorage) FirstIndex() (uint64, error) { return s.base.Index + 1, nil }
 
-// Snapshot implements raft.Storage. The result only tells Raft that a snapshot
-// exists; Node.BeginSnapshot describes the one that is really sent.
+// Snapshot implements raft.Storage. Node.BeginSnapshot describes the snapshot that is really
+// sent. The result is a lower bound on its position, after which the leader keeps its log.
 func (s *logStorage) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.base.Index), Term: new(s.base.Term)}}, nil
+	position := s.getPosition(max(s.base.Index, s.durableIndex))
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(position.Index), Term: new(position.Term)}}, nil
 }

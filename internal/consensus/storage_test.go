@@ -1,6 +1,9 @@
 package consensus
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestCatchUpReadsWithinTheBudgetOfEachTick(t *testing.T) {
 	const entryBytes, entryCount = 64 << 10, 100
@@ -41,5 +44,39 @@ func TestFollowerWithUntakenEventsCanCampaign(t *testing.T) {
 	g.deliverMessages(isAwayFromA)
 	if leader := g.nodes["c"].Leader(); leader != "b" {
 		t.Errorf("leader = %q, expected b", leader)
+	}
+}
+
+// TestLeaderKeepsOnlyTheLogAfterASnapshot wipes a follower after an outage. The entries of the
+// outage must not count toward MaxRetainedBytes, beyond which the snapshot would be repeated.
+func TestLeaderKeepsOnlyTheLogAfterASnapshot(t *testing.T) {
+	g := newManualGroup(t, "a", "b", "c")
+	leader := g.nodes["a"]
+	leader.config.Limits.RetainedBytes, leader.config.Limits.SegmentBytes = 1, 1
+	commitEntries := func() {
+		for range 10 {
+			requireNoError(t, leader.Propose(leader.Status().Term, []byte("value")))
+			g.deliverMessages(func(message Message) bool { return message.To != "c" })
+		}
+		leader.ReportDurable(leader.delivered.Index)
+		g.tickNodes()
+	}
+	commitEntries()
+	expectedBase := leader.delivered
+	requireNoError(t, g.fs.RemoveAll("c"))
+	g.held = nil
+	g.startNode("c")
+	for range 3 * pingInterval / TickInterval {
+		g.tickNodes()
+		g.deliverMessages(func(Message) bool { return true })
+	}
+	if requests := leader.TakeSnapshotRequests(); !slices.Equal(requests, []string{"c"}) {
+		t.Fatalf("snapshot requests = %q, expected one for c", requests)
+	}
+
+	commitEntries()
+
+	if leader.storage.base != expectedBase {
+		t.Errorf("base = %+v, expected %+v", leader.storage.base, expectedBase)
 	}
 }

@@ -183,7 +183,7 @@ func (n *Node) isWriteStuck(timeout time.Duration) bool {
 // ReportDurable says that the state machine holds the entries up to index durably.
 func (n *Node) ReportDurable(index uint64) {
 	if n.snapshotPhase == snapshotIdle && index <= n.delivered.Index {
-		n.durableIndex = max(n.durableIndex, index)
+		n.storage.durableIndex = max(n.storage.durableIndex, index)
 	}
 }
 
@@ -195,7 +195,7 @@ func (n *Node) trimLog() {
 	}
 	storage, limits := n.storage, n.config.Limits
 	storage.evictThrough(min(n.raft.BasicStatus().Applied, storage.findTailStart(limits.CachedBytes)))
-	index := min(n.durableIndex, storage.findTailStart(limits.RetainedBytes))
+	index := min(storage.durableIndex, storage.findTailStart(limits.RetainedBytes))
 	isWorthCompacting := func() bool { return storage.getBytesThrough(index)-storage.baseBytes >= limits.SegmentBytes }
 	if !isWorthCompacting() {
 		return
