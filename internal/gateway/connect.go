@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 
 	"connectrpc.com/connect/v2"
 	"connectrpc.com/connect/v2/connecthttp"
@@ -94,6 +95,7 @@ func (s *adaptedStream) SetTrailer(metadata.MD)       {}
 func (s *adaptedStream) SendMsg(message any) error    { return s.stream.Send(message) }
 
 func (s *adaptedStream) RecvMsg(message any) error {
+	getCallMeter(s.ctx).addBytes(math.MinInt64)
 	err := s.stream.Receive(message)
 	if errors.Is(err, io.EOF) {
 		// gRPC handlers compare with io.EOF directly.

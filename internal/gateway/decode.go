@@ -50,17 +50,21 @@ func interceptBeforeDecoding(description grpc.ServiceDesc, interceptor grpc.Unar
 
 // decodeTarget carries a decoding error past grpc-go, which would answer it with codes.Internal.
 type decodeTarget struct {
-	message any
-	err     error
+	message   any
+	err       error
+	wireBytes int64
 }
 
 // receiveRequest decodes message with a function that uses boundedGRPCCodec.
-func receiveRequest(receive func(any) error, message any) error {
+func receiveRequest(meter *CallMeter, receive func(any) error, message any) (wireBytes int64, err error) {
 	target := &decodeTarget{message: message}
-	if err := receive(target); err != nil || target.err == nil {
-		return err
+	if err := meter.receiveWithinBudget(receive, target); err != nil {
+		return 0, err
 	}
-	return status.Error(codes.InvalidArgument, target.err.Error())
+	if target.err != nil {
+		err = status.Error(codes.InvalidArgument, target.err.Error())
+	}
+	return target.wireBytes, err
 }
 
 // decodeIntoTargets returns description with handlers that call receiveRequest.
@@ -68,28 +72,39 @@ func decodeIntoTargets(description grpc.ServiceDesc) *grpc.ServiceDesc {
 	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(implementation, ctx, func(message any) error { return receiveRequest(decode, message) }, nil)
+			return method.Handler(implementation, ctx, func(message any) error {
+				_, err := receiveRequest(getCallMeter(ctx), decode, message)
+				return err
+			}, nil)
 		}
 	}
 	for index, method := range description.Streams {
 		description.Streams[index].Handler = func(implementation any, stream grpc.ServerStream) error {
-			return method.Handler(implementation, targetStream{stream})
+			return method.Handler(implementation, &targetStream{ServerStream: stream})
 		}
 	}
 	return &description
 }
 
-type targetStream struct{ grpc.ServerStream }
+type targetStream struct {
+	grpc.ServerStream
+	lastMessageBytes int64
+}
 
-func (s targetStream) RecvMsg(message any) error {
-	return receiveRequest(s.ServerStream.RecvMsg, message)
+func (s *targetStream) RecvMsg(message any) (err error) {
+	meter := getCallMeter(s.Context())
+	meter.addBytes(-s.lastMessageBytes)
+	s.lastMessageBytes, err = receiveRequest(meter, s.ServerStream.RecvMsg, message)
+	return err
 }
 
 // boundedGRPCCodec decodes into a decodeTarget, and refuses a request with too many fields.
 type boundedGRPCCodec struct{ encoding.CodecV2 }
 
 func (c boundedGRPCCodec) Unmarshal(data mem.BufferSlice, destination any) error {
+	const prefixBytes = 5
 	target := destination.(*decodeTarget)
+	target.wireBytes = int64(prefixBytes + data.Len())
 	if needsCount(data.Len(), target.message) && countBinaryFields(data.Materialize(), target.message) > maxRequestFields {
 		target.err = errTooManyFields
 	} else {

@@ -77,7 +77,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
 	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
-	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive)
+	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(attachMeter))
 	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive))
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -86,7 +86,7 @@ func New(config Config) *Gateway {
 	protocols.SetUnencryptedHTTP2(true)
 	g.httpServer = &http.Server{
 		Protocols:         &protocols,
-		Handler:           g.mux,
+		Handler:           meterRequests(g.mux),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -96,8 +96,8 @@ func New(config Config) *Gateway {
 	return g
 }
 
-func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, keepaliveParameters keepalive.ServerParameters) *grpc.Server {
-	return grpc.NewServer(
+func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, keepaliveParameters keepalive.ServerParameters, options ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append(options,
 		grpc.Creds(establishedTLS{credentials.NewTLS(nil)}),
 		grpc.ForceServerCodecV2(codec),
 		grpc.StreamInterceptor(g.config.StreamInterceptor),
@@ -111,7 +111,7 @@ func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, kee
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepaliveParameters),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+	)...)
 }
 
 // RegisterService serves implementation as gRPC and as Connect.
@@ -216,8 +216,8 @@ type establishedTLS struct {
 
 func (establishedTLS) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	secured := connection
-	if replayed, isReplayed := connection.(*replayedConn); isReplayed {
-		secured = replayed.Conn
+	if replayed, isClient := connection.(*replayedConn); isClient {
+		connection, secured = newMeteredConn(replayed), replayed.Conn
 	}
 	return connection, newTLSInfo(secured.(*tls.Conn).ConnectionState()), nil
 }

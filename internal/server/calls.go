@@ -50,7 +50,8 @@ func (c *caller) newAuditRecord(target string) *ledgerpb.AuditRecord {
 	return &ledgerpb.AuditRecord{Actor: fmt.Sprintf("%s (token %s)", c.claims.Subject, c.claims.ID), Action: path.Base(c.method), Target: target}
 }
 
-// newOperatorAudit returns the record of an operator's write, which then takes effect at most once.
+// newOperatorAudit returns the record of an operator's write, which then takes effect at most
+// once. target must be the same in every attempt, on every server and in every release.
 func newOperatorAudit(ctx context.Context, target string) *ledgerpb.AuditRecord {
 	audit := getCaller(ctx).newAuditRecord(target)
 	audit.CallId = deriveCallID(ctx, target)

@@ -133,7 +133,8 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 		return nil, err
 	}
 	// The new leader becomes the preferred one, or the reconciler would undo the transfer.
-	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d to %s", request.Shard, transfer.Leader))
+	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d", request.Shard))
+	audit.Target += " to " + transfer.Leader
 	_, err = s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		replicas := edited.Shards[request.Shard].Replicas
 		if index := slices.Index(replicas, transfer.Leader); index >= 0 {

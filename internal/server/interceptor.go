@@ -22,11 +22,12 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	if origin.role == roleTenant {
-		if err := s.tenantLimiter.beginCall(origin.claims.Tenant); err != nil {
+	if tenant, isLimited := origin.getLimitedTenant(); isLimited {
+		meter, err := s.tenantLimiter.beginCall(ctx, tenant)
+		if err != nil {
 			return nil, err
 		}
-		defer s.tenantLimiter.endCall(origin.claims.Tenant)
+		defer s.tenantLimiter.endCall(tenant, meter)
 	}
 	// A shutdown does not wait for nodes' calls, some of which are long polls.
 	if origin.node == nil {
@@ -55,11 +56,12 @@ func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, i
 	if err != nil {
 		return err
 	}
-	if origin.role == roleTenant {
-		if err := s.tenantLimiter.beginCall(origin.claims.Tenant); err != nil {
+	if tenant, isLimited := origin.getLimitedTenant(); isLimited {
+		meter, err := s.tenantLimiter.beginCall(stream.Context(), tenant)
+		if err != nil {
 			return err
 		}
-		defer s.tenantLimiter.endCall(origin.claims.Tenant)
+		defer s.tenantLimiter.endCall(tenant, meter)
 	}
 	return handler(implementation, &authorizedStream{stream, context.WithValue(stream.Context(), callerKey{}, origin), s, origin})
 }

@@ -35,7 +35,8 @@ func (s *policyService) UpdatePolicy(ctx context.Context, request *umbrav1.Updat
 	if _, err := convert.MergePolicy(&ledgerpb.Policy{}, request.Policy); err != nil {
 		return nil, err
 	}
-	audit := newOperatorAudit(ctx, protojson.MarshalOptions{}.Format(request.Policy))
+	audit := newOperatorAudit(ctx, "")
+	audit.Target = protojson.MarshalOptions{}.Format(request.Policy)
 	policy, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Policy: request.Policy})
 	if err != nil {
 		return nil, err

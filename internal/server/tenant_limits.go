@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/gateway"
 )
 
 // One tenant may use only part of a server, so that its flood leaves room for the others.
@@ -26,13 +28,22 @@ type tenantLimiter struct {
 }
 
 type tenantCalls struct {
-	count int
+	count        int
+	requestBytes gateway.ReceiveBudget
 	// scanSlots is allocated by the first scan.
 	scanSlots chan struct{}
 }
 
+// getLimitedTenant returns the tenant whose limits apply to the caller. Callers without a token share those of "".
+func (c *caller) getLimitedTenant() (tenant string, isLimited bool) {
+	if c.role == roleTenant {
+		return c.claims.Tenant, true
+	}
+	return "", c.role == roleAnonymous
+}
+
 // beginCall counts a call of tenant, for which the caller must then call endCall, or refuses it.
-func (l *tenantLimiter) beginCall(tenant string) error {
+func (l *tenantLimiter) beginCall(ctx context.Context, tenant string) (*gateway.CallMeter, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	calls := l.byTenant[tenant]
@@ -44,13 +55,14 @@ func (l *tenantLimiter) beginCall(tenant string) error {
 		l.byTenant[tenant] = calls
 	}
 	if calls.count == maxTenantCalls {
-		return errTenantOverloaded
+		return nil, errTenantOverloaded
 	}
 	calls.count++
-	return nil
+	return calls.requestBytes.ChargeCall(ctx), nil
 }
 
-func (l *tenantLimiter) endCall(tenant string) {
+func (l *tenantLimiter) endCall(tenant string, meter *gateway.CallMeter) {
+	meter.EndCall()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	calls := l.byTenant[tenant]

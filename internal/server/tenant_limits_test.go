@@ -2,15 +2,19 @@ package server
 
 import (
 	"context"
-	"errors"
 	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/gateway"
 	"github.com/kobalt-orbital/umbra/internal/provision"
 )
 
@@ -20,14 +24,50 @@ func TestTenantAtItsCallLimitLeavesOtherTenantsServed(t *testing.T) {
 	limiter := &c.nodes["s0"].server.tenantLimiter
 	flooding, other := c.newCaller("tenant"), c.tenant
 	for range maxTenantCalls {
-		requireCode(t, codes.OK, limiter.beginCall("holder"))
+		requireValue(limiter.beginCall(ctx, "holder"))
 	}
 	for _, method := range []string{umbrav1.TaskService_ListTasks_FullMethodName, umbrav1.TaskService_WatchTasks_FullMethodName} {
 		requireCode(t, codes.ResourceExhausted, flooding.callGRPC(ctx, method).Err())
 	}
 	requireValue(other.Submit(ctx, "served", newTestSpec(10)))
-	limiter.endCall("holder")
+	limiter.endCall("holder", nil)
 	requireCode(t, codes.OK, flooding.callGRPC(ctx, umbrav1.TaskService_ListTasks_FullMethodName).Err())
+}
+
+// addPadding appends an unknown field of byteCount bytes to message.
+func addPadding[M proto.Message](message M, byteCount int) M {
+	message.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, byteCount)))
+	return message
+}
+
+func TestTenantAtItsReceiveBudgetLeavesOtherTenantsServed(t *testing.T) {
+	t.Parallel()
+	const requestBytes = 15 << 20
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	flooding := c.newCaller("tenant")
+	tasks, token := umbrav1.NewTaskServiceClient(flooding.connection), client.NewTokenOption(flooding.token)
+	sendLargeRequest := func(token string) error {
+		return getError(tasks.GetRoutes(ctx, addPadding(&umbrav1.GetRoutesRequest{}, requestBytes), client.NewTokenOption(token)))
+	}
+	streamCtx, endStreams := context.WithCancel(ctx)
+	submissions := requireValue(tasks.SubmitTasks(streamCtx, token))
+	for index := range gateway.ReceiveBudgetBytes/requestBytes + 1 {
+		batch := &umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{RequestId: strconv.Itoa(index), Spec: newTestSpec(10)}}}
+		requireCode(t, codes.OK, submissions.Send(addPadding(batch, requestBytes)))
+		requireValue(submissions.Recv())
+	}
+	// The stream has freed each message in turn, but a watch holds its request.
+	for range gateway.ReceiveBudgetBytes / requestBytes {
+		requireValue(requireValue(tasks.WatchTasks(streamCtx, addPadding(&umbrav1.WatchTasksRequest{}, requestBytes), token)).Recv())
+	}
+
+	requireCode(t, codes.ResourceExhausted, sendLargeRequest(flooding.token))
+	if body := flooding.callJSON(ctx, umbrav1.TaskService_GetRoutes_FullMethodName, false, "{}"+strings.Repeat(" ", requestBytes)); !strings.Contains(body, "resource_exhausted") {
+		t.Errorf("JSON response = %.200s, expected resource_exhausted", body)
+	}
+	requireCode(t, codes.OK, sendLargeRequest(requireValue(c.secrets.IssueToken("tenant", "other"))))
+	endStreams()
+	clustertest.WaitUntil(t, "the tenant's budget is free", func() bool { return sendLargeRequest(flooding.token) == nil })
 }
 
 func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
@@ -53,7 +93,8 @@ func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 
 func TestScanWaitsOnlyForScansOfItsOwnTenant(t *testing.T) {
 	var limiter tenantLimiter
-	requireCode(t, codes.OK, errors.Join(limiter.beginCall("busy"), limiter.beginCall("other")))
+	requireValue(limiter.beginCall(t.Context(), "busy"))
+	requireValue(limiter.beginCall(t.Context(), "other"))
 	var endScan func()
 	for range maxTenantScans {
 		endScan = requireValue(limiter.beginScan(t.Context(), "busy"))

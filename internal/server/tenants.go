@@ -3,7 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
-	"fmt"
+	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -30,7 +30,8 @@ func (s *tenantService) SetQuota(ctx context.Context, request *umbrav1.SetQuotaR
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	audit := newOperatorAudit(ctx, fmt.Sprintf("%q %s", request.Tenant, protojson.MarshalOptions{}.Format(convert.ToAPIQuota(quota))))
+	audit := newOperatorAudit(ctx, strconv.Quote(request.Tenant))
+	audit.Target += " " + protojson.MarshalOptions{}.Format(convert.ToAPIQuota(quota))
 	_, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Quota: quota})
 	return &umbrav1.SetQuotaResponse{}, err
 }
