@@ -85,15 +85,15 @@ func findLastRecord(transactions []*ledgerpb.Transaction, requestID string) *led
 }
 
 func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
-	header := &ledgerpb.Transaction{}
+	header, settings := &ledgerpb.Transaction{}, map[string]*ledgerpb.Setting{}
 	cells, tasks, objects := map[string]*ledgerpb.Cell{}, map[uint64]*ledgerpb.Task{}, map[uint64]*ledgerpb.Object{}
 	for _, transaction := range s.transactions {
 		header.Sequence, header.Time = transaction.Sequence, transaction.Time
 		if transaction.Policy != nil {
 			header.Policy = transaction.Policy
 		}
-		if len(transaction.Settings) > 0 { // The slot fence is the only one.
-			header.Settings = transaction.Settings
+		for _, setting := range transaction.Settings {
+			settings[setting.Key] = setting
 		}
 		for _, cell := range transaction.Cells {
 			cells[cell.Name] = cell
@@ -106,6 +106,7 @@ func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position
 		}
 	}
 	header.Cells = listByKey(cells)
+	header.Settings = slices.DeleteFunc(listByKey(settings), func(setting *ledgerpb.Setting) bool { return len(setting.Value) == 0 })
 	visit(header)
 	visit(&ledgerpb.Transaction{
 		Sequence: header.Sequence, Time: header.Time,
