@@ -24,6 +24,10 @@ const (
 	administrationSilenceTimeout = 10 * time.Second
 	// maxImmediateAttempts bounds the load that one unavailable shard puts on the servers of the others.
 	maxImmediateAttempts = 3
+	// Only maxStalledCalls calls keep retrying for longer than stallTimeout, which covers a failover.
+	// Each holds a goroutine, so more would let one shard's outage slow a process's calls to the others.
+	maxStalledCalls = 4096
+	stallTimeout    = 2 * time.Second
 	// slowLinkBytesPerSecond sets the extra time that a large request gets.
 	slowLinkBytesPerSecond = 256 << 10
 )
@@ -59,6 +63,9 @@ type unaryCall struct {
 	delays         backoffSequence
 	failureCount   int
 	lastErr        error
+	firstFailedAt  time.Time
+	// isStalled is true if the call holds one of pool.stalledCalls.
+	isStalled bool
 }
 
 // attempt is one call to one server.
@@ -86,6 +93,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	defer call.timer.Stop()
 	answer, err := call.awaitAnswer(ctx)
 	cancelAttempts()
+	if call.isStalled {
+		c.pool.stalledCalls.Release(1)
+	}
 	// The caller may reuse request and response once no attempt holds them.
 	for range call.busyServers {
 		<-call.finished
@@ -114,6 +124,9 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 			}
 			u.scheduleRetry(ended)
 		case <-u.timer.C:
+			if u.awaited == nil && !u.admitRetry() {
+				return nil, u.lastErr
+			}
 			// A first failure may be only that of the old leader.
 			if u.awaited == nil && u.failureCount > 1 && u.pool.isLeaderless(u.shard) && !u.client.admitTrial() {
 				u.timer.Reset(u.delays.drawDelay())
@@ -175,7 +188,9 @@ func (u *unaryCall) scheduleRetry(failed *attempt) {
 	if u.shard != noShard {
 		u.client.refreshRoutes()
 	}
-	u.failureCount++
+	if u.failureCount++; u.failureCount == 1 {
+		u.firstFailedAt = time.Now()
+	}
 	if status.Code(failed.err) != codes.Unavailable {
 		u.pool.recordAnswer(failed.server, nil)
 	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%min(len(u.pool.endpoints)-len(u.busyServers), maxImmediateAttempts) != 0 {
@@ -183,6 +198,15 @@ func (u *unaryCall) scheduleRetry(failed *attempt) {
 		return
 	}
 	u.timer.Reset(u.delays.drawDelay())
+}
+
+// admitRetry reports whether the call may go on waiting for its shard.
+func (u *unaryCall) admitRetry() bool {
+	if u.isStalled || u.shard == noShard || status.Code(u.lastErr) != codes.Unavailable || time.Since(u.firstFailedAt) < stallTimeout {
+		return true
+	}
+	u.isStalled = u.pool.stalledCalls.TryAcquire(1)
+	return u.isStalled
 }
 
 // explainInterruption prefers the error that used up the time to a bare "deadline exceeded".

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/slot"
 )
 
 // fakeServer answers with the functions that a test sets.
@@ -134,6 +135,37 @@ func TestRetriesAvoidTheServerThatHoldsASilentAttempt(t *testing.T) {
 	response, err := connectTo(t, silent, electing).Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{})
 	if response.GetTask().GetCell() != "elected" || silent.callCount.Load() > 1 {
 		t.Errorf("response = %v, error = %v, after %d attempts on the silent server, expected the other's answer", response, err, silent.callCount.Load())
+	}
+}
+
+func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) {
+	const excessCount = 100
+	var hasRecovered atomic.Bool
+	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) {
+		if hasRecovered.Load() {
+			return &umbrav1.Task{}, nil
+		}
+		return nil, status.Error(codes.Unavailable, "no quorum")
+	}})
+	setLeader := func(address string) {
+		c.pool.replaceRoutes(&umbrav1.GetRoutesResponse{Slots: make([]uint32, slot.Count), Leaders: []string{address, ""}})
+	}
+	setLeader("")
+	errs := make(chan error, maxStalledCalls+excessCount)
+	for range cap(errs) {
+		go func() { errs <- callGetTask(t.Context(), c) }()
+	}
+	for index := range cap(errs) {
+		if index == excessCount {
+			hasRecovered.Store(true)
+			setLeader(c.pool.endpoints[0].address)
+		}
+		if err := <-errs; (err == nil) != (index >= excessCount) {
+			t.Fatalf("error of call %d = %v, expected the first %d to fail and the others to succeed", index, err, excessCount)
+		}
+	}
+	if !c.pool.stalledCalls.TryAcquire(maxStalledCalls) {
+		t.Error("a finished call still counts as stalled")
 	}
 }
 

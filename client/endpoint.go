@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -42,8 +43,9 @@ type endpointPool struct {
 	endpoints []*endpoint
 	preferred atomic.Pointer[endpoint]
 	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
-	routes      atomic.Pointer[routeTable]
-	lastTrialAt atomic.Int64
+	routes       atomic.Pointer[routeTable]
+	lastTrialAt  atomic.Int64
+	stalledCalls *semaphore.Weighted
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 }
@@ -67,7 +69,7 @@ func NewDialOptions(tlsConfig *tls.Config) []grpc.DialOption {
 }
 
 func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []grpc.DialOption) (*endpointPool, error) {
-	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod)}
+	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod), stalledCalls: semaphore.NewWeighted(maxStalledCalls)}
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address, options...)
