@@ -172,7 +172,7 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 
 // serveAlarms starts the reservations that are due, and rejects the waiters that have expired.
 func (p *Planner) serveAlarms(now int64) {
-	for p.effort < tickEffort {
+	for p.hasEffortLeft() {
 		item, found := p.backlog.alarms.Min()
 		if !found || item.key > now {
 			return
@@ -239,7 +239,7 @@ func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, why cause) {
 
 // retryWaiters searches again for the waiters whose retry time has come.
 func (p *Planner) retryWaiters(now int64) {
-	for p.effort < tickEffort {
+	for p.hasEffortLeft() {
 		item, found := p.backlog.retries.Min()
 		if !found || item.key > now {
 			return

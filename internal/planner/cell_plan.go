@@ -75,7 +75,7 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 			})
 		}
 	}
-	p.effort += 1 + len(plan.holders)/2
+	p.effort += 1 + int64(len(plan.holders)/4)
 	return plan
 }
 

@@ -63,6 +63,9 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
 	profile, found := p.fitProfile(now, task, cell, &demand)
+	if !found && limit == forceNone {
+		return nil, false
+	}
 	if !found {
 		plan := p.newCellPlan(now, cell)
 		if !plan.makeRoom(task, now, p.classify(task, owner), limit) {

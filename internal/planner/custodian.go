@@ -28,8 +28,13 @@ type custodian struct {
 
 	platforms       platformIndex
 	evacuatingCells btree.Set[string]
-	movingTaskIDs   btree.Set[uint64]
+	moves           btree.Map[uint64, activeMove]
 	repairs         repairQueue
+	// These hold the cells that a tick must check for their liveness, evacuate, and schedule the repairs of.
+	livenessQueue, evacuationQueue, holderQueue cellQueue
+	// nextMoveID is where the pass over moves continues, or 0. isMovePassDue asks for another after it.
+	nextMoveID    uint64
+	isMovePassDue bool
 	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
 	bandwidthCharges map[uint64]bandwidthCharge
 	totalTraffic     periodicTraffic
@@ -39,11 +44,14 @@ type custodian struct {
 	artifactUsage map[string]artifactUsage
 
 	// The remaining fields are local to one term of leadership.
-	heartbeats      map[string]int64
-	leaderSince     int64
-	lastScan        int64
-	reconnection    massReconnection
-	isEvacuationDue bool
+	heartbeats   map[string]int64
+	leaderSince  int64
+	lastScan     int64
+	reconnection massReconnection
+	// isMassSilence tells whether most platforms were silent at the last scan.
+	isMassSilence bool
+	// recoveries holds the pending recoveries of the cells of silent platforms, in order of time.
+	recoveries map[string][]recovery
 	// penalizedUntil holds the cells that recently failed a transfer.
 	penalizedUntil map[string]int64
 	// diskFaultUntil holds the cells that recently could not write to their own disk.
@@ -63,6 +71,7 @@ func newCustodian(p *Planner) *custodian {
 		penalizedUntil:   map[string]int64{},
 		diskFaultUntil:   map[string]int64{},
 		moveRetryTimes:   map[uint64]int64{},
+		recoveries:       map[string][]recovery{},
 	}
 }
 
@@ -78,8 +87,8 @@ func (c *custodian) observe(change *ledger.Change) {
 	}
 	if copyCount, platformCount := c.state.CountRequiredCopies(); copyCount != c.requiredCopies || platformCount != c.requiredPlatforms {
 		c.requiredCopies, c.requiredPlatforms = copyCount, platformCount
-		for _, object := range c.state.Objects() {
-			c.repairs.schedule(object.Id, 0)
+		for cell := range c.state.Cells("") {
+			c.queueHolder(cell)
 		}
 	}
 }
@@ -99,22 +108,27 @@ func (c *custodian) observeCell(old, cell *ledgerpb.Cell) {
 	}
 	if isEvacuating {
 		c.evacuatingCells.Insert(cell.Name)
+		c.evacuationQueue.push(cell.Name)
 	} else {
 		c.evacuatingCells.Delete(cell.Name)
 	}
-	c.isEvacuationDue = true
-	for object := range c.state.Cell(cell.Name).Objects() {
-		c.repairs.schedule(object.Id, 0)
+	delete(c.recoveries, cell.Name)
+	c.isMovePassDue = true
+	c.queueHolder(c.state.Cell(cell.Name))
+}
+
+func (c *custodian) queueHolder(cell *ledger.Cell) {
+	if cell.ObjectCount() > 0 {
+		c.holderQueue.push(cell.Name)
 	}
 }
 
 func (c *custodian) observeTask(old, task *ledgerpb.Task) {
-	if task.GetMove() != nil {
-		c.movingTaskIDs.Insert(task.Id)
-	} else if old.GetMove() != nil {
-		c.movingTaskIDs.Delete(old.Id)
-		c.isEvacuationDue = true
-		c.repairs.schedule(old.Id, 0)
+	if task.GetMove() != nil || old.GetMove() != nil {
+		c.observeMove(old, task)
+	}
+	if task == nil && old != nil {
+		delete(c.moveRetryTimes, old.Id)
 	}
 	if old != nil && task != nil && ledger.NeedsObject(task.Spec) &&
 		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval) {
@@ -160,6 +174,7 @@ func (c *custodian) becomeLeader(now int64) {
 	clear(c.heartbeats)
 	clear(c.penalizedUntil)
 	clear(c.diskFaultUntil)
+	clear(c.recoveries)
 	c.leaderSince, c.lastScan, c.reconnection = now, now, massReconnection{}
 }
 
@@ -167,21 +182,40 @@ func (c *custodian) tick(now int64) {
 	if now >= c.lastScan+scanInterval {
 		c.scanLiveness(now)
 		maps.DeleteFunc(c.diskFaultUntil, func(_ string, endTime int64) bool { return endTime <= now })
-		maps.DeleteFunc(c.moveRetryTimes, func(_ uint64, retryTime int64) bool { return retryTime <= now })
-		c.lastScan, c.isEvacuationDue = now, true
-	}
-	if c.isEvacuationDue {
-		c.abortStalledMoves(now)
-		c.isEvacuationDue = false
 		for _, name := range c.evacuatingCells.Keys() {
-			c.evacuate(now, c.state.Cell(name))
+			c.evacuationQueue.push(name)
 		}
+		c.lastScan, c.isMovePassDue = now, true
 	}
+	c.serveCells(now, &c.livenessQueue, c.checkLiveness)
+	c.serveCells(now, &c.holderQueue, c.scheduleRepairs)
+	c.abortStalledMoves(now)
+	c.serveCells(now, &c.evacuationQueue, c.evacuate)
 	c.repairDueObjects(now)
 }
 
+// serveCells calls serve for the first cell of queue, and for further ones while effort is left.
+func (c *custodian) serveCells(now int64, queue *cellQueue, serve func(int64, *ledger.Cell)) {
+	for !queue.isEmpty() {
+		if cell := c.state.Cell(queue.pop()); cell != nil {
+			serve(now, cell)
+		}
+		if c.planner.effort++; !c.planner.hasEffortLeft() {
+			return
+		}
+	}
+}
+
+func (c *custodian) scheduleRepairs(_ int64, cell *ledger.Cell) {
+	c.planner.effort += int64(cell.ObjectCount())
+	for object := range cell.Objects() {
+		c.repairs.schedule(object.Id, 0)
+	}
+}
+
 func (c *custodian) nextWakeTime() int64 {
-	if c.isEvacuationDue || c.repairs.hasFreeSlot {
+	if !c.livenessQueue.isEmpty() || !c.evacuationQueue.isEmpty() || !c.holderQueue.isEmpty() ||
+		c.isMovePassDue || c.nextMoveID != 0 || c.repairs.hasFreeSlot {
 		return 0
 	}
 	return min(c.lastScan+scanInterval, c.repairs.getFirstDueTime())

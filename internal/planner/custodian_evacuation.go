@@ -30,16 +30,12 @@ type pipeline struct {
 }
 
 func (c *custodian) measurePipeline(now int64, platform *backplaneDomain) pipeline {
-	var total pipeline
-	c.movingTaskIDs.Scan(func(id uint64) bool {
+	total := pipeline{moveCount: len(platform.copyingTaskIDs)}
+	for _, id := range platform.copyingTaskIDs {
 		task := c.state.Task(id)
-		if len(task.Move.Chain) > 0 && c.state.Cell(task.Cell).Record.Platform == platform.name {
-			total.moveCount++
-			total.byteCount += c.estimateMoveBytes(task)
-			total.linkPercent += c.estimateLinkPercent(now, task.Move)
-		}
-		return true
-	})
+		total.byteCount += c.estimateMoveBytes(task)
+		total.linkPercent += c.estimateLinkPercent(now, task.Move)
+	}
 	return total
 }
 
@@ -72,6 +68,9 @@ func (c *custodian) estimateMoveBytes(task *ledgerpb.Task) int64 {
 
 // evacuate re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
+	if !ledger.IsEvacuating(cell.Record) || cell.TaskCount() == cell.MoveCount {
+		return
+	}
 	var queue []*ledgerpb.Task
 	for _, task := range slices.Collect(cell.Tasks()) {
 		switch {
@@ -84,9 +83,14 @@ func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
 	slices.SortStableFunc(queue, c.compareRescueOrder)
 	platform := c.platforms.find(cell.Record.Platform)
 	isFull := c.measurePipeline(now, platform).isFull(platform.getBackplaneRate())
+	effortLimit := c.planner.getEffort() + tickEffort
 	for _, task := range queue {
 		if isFull && ledger.NeedsObject(task.Spec) {
 			continue
+		}
+		if c.planner.getEffort() >= effortLimit {
+			c.evacuationQueue.push(cell.Name)
+			return
 		}
 		target, found := c.findEvacuationTarget(now, task)
 		// A failing cell may die at any moment, so a job with nowhere to run is

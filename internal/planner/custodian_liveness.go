@@ -20,8 +20,6 @@ const (
 	// massSilenceFactor lengthens the timeouts while many cells are silent together,
 	// because the servers or their network are then the more likely cause.
 	massSilenceFactor = 4
-	// recoveryMargin is the least slack with which a job leaves a silent platform to keep its deadline.
-	recoveryMargin = 10_000
 )
 
 func (c *custodian) recordHeartbeat(now int64, cell string) {
@@ -40,109 +38,71 @@ func (c *custodian) isResponsive(now int64, cell *ledger.Cell) bool {
 	return wasHeard && now-heardAt < unreachableTimeout
 }
 
-// scanLiveness commits the consequences of heartbeats and of their absence.
+// scanLiveness finds which platforms are silent, and queues the cells whose heartbeats or silence may have consequences.
 func (c *custodian) scanLiveness(now int64) {
 	if now-c.lastScan > unreachableTimeout/2 {
 		// The leader itself was stalled, so the silence says nothing about the cells.
 		c.leaderSince = now
 	}
-	var silentPlatforms, reachablePlatforms []*backplaneDomain
 	// reconnectingCount is the part of unreachableCount that is on reachable platforms.
-	var disconnectedCount, unreachableCount, reconnectingCount int
+	var silentPlatformCount, disconnectedCount, unreachableCount, reconnectingCount int
 	for _, platform := range c.platforms {
-		isReachable, earlierCount := false, unreachableCount
+		earlierCount := unreachableCount
 		for _, cell := range platform.cells {
-			c.updateReachability(now, cell)
-			isReachable = isReachable || c.isResponsive(now, cell)
-			if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
+			liveness := c.findReachability(now, cell)
+			if liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
 				disconnectedCount++
 			}
-			if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE {
+			if liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE {
 				unreachableCount++
 			}
+			if liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE || liveness != cell.Record.Liveness {
+				c.livenessQueue.push(cell.Name)
+			}
 		}
-		if isReachable {
-			reachablePlatforms = append(reachablePlatforms, platform)
+		platform.isReachable = slices.ContainsFunc(platform.cells, func(cell *ledger.Cell) bool { return c.isResponsive(now, cell) })
+		if platform.isReachable {
 			reconnectingCount += unreachableCount - earlierCount
 		} else {
 			platform.reachableSince = now
-			silentPlatforms = append(silentPlatforms, platform)
+			silentPlatformCount++
 		}
 	}
-	isMassSilence := 2*len(silentPlatforms) > len(c.platforms)
+	c.isMassSilence = 2*silentPlatformCount > len(c.platforms)
 	massCount := max(minReconnectingCells, c.state.CellCount()/10)
-	isMass := reconnectingCount >= massCount || isMassSilence && unreachableCount >= massCount
-	if c.reconnection.update(now, disconnectedCount, isMass, massSilenceFactor*c.getCellTimeout()); !c.reconnection.isActive {
-		for _, platform := range reachablePlatforms {
-			c.fenceSilentCells(now, platform)
-		}
-	}
-	for _, platform := range silentPlatforms {
-		c.recoverSilentPlatform(now, platform, isMassSilence)
-	}
+	isMass := reconnectingCount >= massCount || c.isMassSilence && unreachableCount >= massCount
+	c.reconnection.update(now, disconnectedCount, isMass, massSilenceFactor*c.getCellTimeout())
 }
 
-func (c *custodian) updateReachability(now int64, cell *ledger.Cell) {
+// findReachability returns the liveness that the cell's heartbeats imply, short of fencing it.
+func (c *custodian) findReachability(now int64, cell *ledger.Cell) ledgerpb.Liveness {
 	isConnected := cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 	switch {
 	case !isConnected && cell.Record.Agent != nil && c.isResponsive(now, cell):
-		c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_CONNECTED)
+		return ledgerpb.Liveness_LIVENESS_CONNECTED
 	case isConnected && c.getSilence(now, cell) >= unreachableTimeout:
-		c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_UNREACHABLE)
+		return ledgerpb.Liveness_LIVENESS_UNREACHABLE
+	}
+	return cell.Record.Liveness
+}
+
+// checkLiveness commits the consequences of the cell's heartbeats, or of their absence.
+// It fences a cell that stays silent although its platform's link works.
+func (c *custodian) checkLiveness(now int64, cell *ledger.Cell) {
+	if liveness := c.findReachability(now, cell); liveness != cell.Record.Liveness {
+		c.commitLiveness(now, cell, liveness)
+	}
+	switch platform := c.platforms.find(cell.Record.Platform); {
+	case cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE:
+	case !platform.isReachable:
+		c.recoverSilentCell(now, cell)
+	case !c.reconnection.isActive && min(c.getSilence(now, cell), now-platform.reachableSince) >= c.getCellTimeout():
+		c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
 	}
 }
 
 func (c *custodian) getCellTimeout() int64 {
 	return cmp.Or(c.state.Policy().CellTimeout, DefaultCellTimeout)
-}
-
-// fenceSilentCells fences the cells that stay silent although their platform's link works.
-func (c *custodian) fenceSilentCells(now int64, platform *backplaneDomain) {
-	timeout := c.getCellTimeout()
-	for _, cell := range platform.cells {
-		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && min(c.getSilence(now, cell), now-platform.reachableSince) >= timeout {
-			c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
-		}
-	}
-}
-
-// recoverSilentPlatform treats the silence as a link outage, during which jobs
-// keep running. Before the timeout it fences only the jobs that would
-// otherwise have no time left to run elsewhere.
-func (c *custodian) recoverSilentPlatform(now int64, platform *backplaneDomain, isMassSilence bool) {
-	timeout := cmp.Or(c.state.Policy().PlatformTimeout, DefaultPlatformTimeout)
-	if isMassSilence {
-		timeout *= massSilenceFactor
-	}
-	for _, cell := range platform.cells {
-		if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE {
-			continue
-		}
-		switch silence := c.getSilence(now, cell); {
-		case silence >= timeout:
-			c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
-		case silence >= c.getCellTimeout() && !isMassSilence:
-			for _, task := range slices.Collect(cell.Tasks()) {
-				if ledger.IsStarted(task) && task.Cell == cell.Record.Name && c.mustRecoverNow(now, task) {
-					_ = c.planner.commit(c.planner.newTransaction(now, c.requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)))
-				}
-			}
-		}
-	}
-}
-
-// mustRecoverNow reports whether the task can still finish elsewhere from its
-// checkpoint, but soon cannot.
-func (c *custodian) mustRecoverNow(now int64, task *ledgerpb.Task) bool {
-	remainingWork := max(1, ledger.ComputeTotalWork(task)-task.Checkpoint.GetWorkDone())
-	runTime := remainingWork/task.Spec.Power + c.estimateTransferTime(task.Cell, getContentBytes(task.Checkpoint.GetContent()))
-	slack := task.Spec.Deadline - now - runTime
-	if slack < 0 || slack > recoveryMargin+runTime/10 {
-		return false
-	}
-	_, found := c.planner.findPlacement(now, task, remainingWork, now, nil,
-		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
-	return found
 }
 
 // commitLiveness changes the cell's liveness. A cell is lost in the same

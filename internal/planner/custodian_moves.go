@@ -16,6 +16,38 @@ const (
 	moveTimeoutFactor = 20
 )
 
+// maxMovesPerTick bounds the moves that one tick checks.
+const maxMovesPerTick = 128
+
+// activeMove is what abortStalledMoves compares, so that it need not read the task.
+type activeMove struct {
+	*ledgerpb.Move
+	source string
+}
+
+// observeMove observes the replacement of old by task, of which at least one has a move. Either may be nil.
+func (c *custodian) observeMove(old, task *ledgerpb.Task) {
+	if move := old.GetMove(); move != nil && move.Attempt != task.GetMove().GetAttempt() {
+		c.moves.Delete(old.Id)
+		c.repairs.schedule(old.Id, 0)
+		if platform := c.findPlatformOf(old.Cell); platform != nil && len(move.Chain) > 0 {
+			platform.copyingTaskIDs.Remove(old.Id)
+			for _, cell := range platform.cells {
+				if hasJobsToEvacuate(cell) {
+					c.evacuationQueue.push(cell.Name)
+				}
+			}
+		} else if task.GetCell() == old.Cell && c.evacuatingCells.Contains(old.Cell) {
+			c.evacuationQueue.push(old.Cell)
+		}
+	}
+	if move := task.GetMove(); move != nil {
+		if c.moves.Set(task.Id, activeMove{move, task.Cell}); len(move.Chain) > 0 {
+			c.findPlatformOf(task.Cell).copyingTaskIDs.Add(task.Id)
+		}
+	}
+}
+
 // startMove begins to move a started task to target. Without a target cell, the
 // move only saves the task's state. It reports whether the move has begun.
 func (c *custodian) startMove(now int64, old *ledgerpb.Task, target placement, reason umbrav1.ReasonCode) bool {
@@ -118,15 +150,29 @@ func (c *custodian) handleMoveFailure(now int64, cellName string, report *ledger
 	return c.planner.commitResult(c.planner.newTransaction(now, withoutMove(task)), &ledgerpb.Result{})
 }
 
-// abortStalledMoves resumes the source of each move that has timed out, or that has lost a participant.
+// abortStalledMoves continues the pass over the moves. It resumes the source
+// of each that has timed out, or that has lost a participant.
 func (c *custodian) abortStalledMoves(now int64) {
-	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(c.state.Cell(name).Record) }
-	for _, id := range c.movingTaskIDs.Keys() {
-		task := c.state.Task(id)
-		move := task.Move
-		if move.ExpiresAt <= now || !c.isConnected(task.Cell) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, isUnavailable) {
-			_ = c.planner.commit(c.planner.newTransaction(now, withoutMove(task)))
+	if c.nextMoveID == 0 {
+		if !c.isMovePassDue {
+			return
 		}
+		c.isMovePassDue = false
+	}
+	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(c.state.Cell(name).Record) }
+	var stalledIDs []uint64
+	firstID, checkedCount := c.nextMoveID, 0
+	c.nextMoveID = 0
+	c.moves.Ascend(firstID, func(id uint64, move activeMove) bool {
+		if checkedCount++; checkedCount > maxMovesPerTick {
+			c.nextMoveID = id
+		} else if move.ExpiresAt <= now || !c.isConnected(move.source) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, isUnavailable) {
+			stalledIDs = append(stalledIDs, id)
+		}
+		return c.nextMoveID == 0
+	})
+	for _, id := range stalledIDs {
+		_ = c.planner.commit(c.planner.newTransaction(now, withoutMove(c.state.Task(id))))
 	}
 }
 

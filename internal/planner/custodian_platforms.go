@@ -20,6 +20,10 @@ type backplaneDomain struct {
 	fetchCount int
 	// fetchWaiters holds the ids of the objects that wait for fetchCount to fall.
 	fetchWaiters btree.Set[uint64]
+	// copyingTaskIDs holds the tasks that are moving from the platform with data.
+	copyingTaskIDs ledger.IDSet
+	// isReachable tells whether the last scan heard any of the cells.
+	isReachable bool
 	// reachableSince is when the leader last found the platform reachable after a silence.
 	reachableSince int64
 }

@@ -189,7 +189,7 @@ func (c *custodian) sortReplicas(object *ledgerpb.Object, ownCell string) {
 // copy on a failing cell is still a copy, whereas the jobs on that cell may have
 // none, so in a shard that lacks the backplanes for both, the moves go first.
 func (c *custodian) yieldsToMoves(object *ledgerpb.Object) bool {
-	if c.movingTaskIDs.Len() == 0 || len(c.platforms) >= platformsPerEvacuation*c.evacuatingCells.Len() {
+	if c.moves.Len() == 0 || len(c.platforms) >= platformsPerEvacuation*c.evacuatingCells.Len() {
 		return false
 	}
 	copyCount := 0

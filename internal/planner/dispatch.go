@@ -16,9 +16,16 @@ const (
 	maxVisitDelay = 10_000
 	// maxMissesPerQueue bounds the waiters of one queue that a visit tries without success.
 	maxMissesPerQueue = 8
-	// Each queue that reaches that bound delays the cell's next fill, so that a busy cell spends little time on misses.
-	fillDelayPerQueue = 8
-	maxFillDelay      = 50
+	// maxChangesPerPass bounds the tasks that a visit speeds up, starts or demotes before the Tick may end.
+	maxChangesPerPass = 64
+	// maxDueVisits bounds the cells that one Tick ranks again because time has passed.
+	maxDueVisits = 256
+	// While the planner's effort is busyEffortRate a millisecond, each unit that a fill spends in vain
+	// delays the cell's next fill by a millisecond. An idle planner so tries at every change, and a busy one seldom.
+	busyEffortRate = 1_000
+	maxFillDelay   = 500
+	// usefulEffort is how much effort each transaction of a fill justifies.
+	usefulEffort = 4 * commitEffort
 	// minSpeedup is the least milliseconds by which a new profile must finish earlier.
 	minSpeedup = 400
 	// heatDelayFactor times its duration is how much less urgent each heat class makes a task on a hot cell.
@@ -28,14 +35,14 @@ const (
 // visitCells visits the cells that have changed, and those whose free load has changed with time.
 func (p *Planner) visitCells(now int64) {
 	fleet := &p.fleet
-	for len(fleet.visits.items) > 0 && fleet.visits.items[0].key <= now {
+	for count := 0; count < maxDueVisits && len(fleet.visits.items) > 0 && fleet.visits.items[0].key <= now; count++ {
 		cell := fleet.visits.items[0].cell
 		fleet.visits.remove(cell)
 		fleet.markChanged(cell)
 	}
 	fleet.rankCells(now)
 	visitedCount := 0
-	for ; visitedCount < len(fleet.changed) && p.effort < tickEffort; visitedCount++ {
+	for ; visitedCount < len(fleet.changed) && p.hasEffortLeft(); visitedCount++ {
 		fleet.prefetchCells(fleet.changed, visitedCount, 0)
 		if cell := fleet.changed[visitedCount]; !cell.isRemoved {
 			if !p.visitCell(now, cell) {
@@ -66,15 +73,17 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		p.revokeBookings(now, cell)
 		return true
 	}
-	if len(cell.slowedIDs) > 0 {
-		p.speedUpTasks(now, cell)
-	}
 	if now < cell.nextFillAt {
 		p.fleet.visits.lowerKey(cell, cell.nextFillAt)
 		return true
 	}
-	cell.nextFillAt = now
-	return p.fillCell(now, cell, tierWithinShare) && p.fillCell(now, cell, tierOverShare)
+	effort, sequence := p.getEffort(), p.state.Sequence()
+	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell, tierWithinShare) || !p.fillCell(now, cell, tierOverShare) {
+		return false
+	}
+	wastedEffort := p.getEffort() - effort - usefulEffort*int64(p.state.Sequence()-sequence)
+	cell.nextFillAt = now + min(wastedEffort*p.effortRate.perMillisecond/busyEffortRate, maxFillDelay)
+	return true
 }
 
 // findNextVisitTime returns when the cell's limits, headroom or telemetry next
@@ -101,6 +110,9 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 
 // revokeBookings returns the future reservations on a cell that can start nothing to the waitlist.
 func (p *Planner) revokeBookings(now int64, cell *cellEntry) {
+	if cell.TaskCount() == cell.JobCount {
+		return
+	}
 	for _, old := range slices.Collect(cell.Tasks()) {
 		if isBooked(old) {
 			task := copyTask(old)
@@ -111,7 +123,9 @@ func (p *Planner) revokeBookings(now int64, cell *cellEntry) {
 }
 
 // speedUpTasks gives free load to the cell's throttled, suspended and uncovered tasks.
-func (p *Planner) speedUpTasks(now int64, cell *cellEntry) {
+// It returns false if it has stopped at maxChangesPerPass.
+func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
+	changeCount := 0
 	var slowed []*ledgerpb.Task
 	for _, id := range cell.slowedIDs {
 		if task := p.state.Task(id); task.Move == nil && computeRemainingWork(now, task) > 0 {
@@ -145,8 +159,13 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) {
 		if isAsRequested := isAsRequested(now, task, profile); isAsRequested || !isCovered {
 			decideWithCause(now, task, p.findObstacle(now, old, cell, isAsRequested))
 		}
-		_ = p.commit(p.newTransaction(now, task))
+		if p.commit(p.newTransaction(now, task)) == nil {
+			if changeCount++; changeCount == maxChangesPerPass {
+				return false
+			}
+		}
 	}
+	return true
 }
 
 // queueCursor is a position in one queue during a fill.
@@ -185,7 +204,7 @@ func (c *queueCursor) computeScore(now int64, free timeline.Load) int64 {
 // fillCell starts waiters of one tier on the cell while they fit. It merges the
 // queues of the size classes that the free load allows, and examines a bounded
 // number of waiters beyond those that it starts or demotes. It returns false if
-// demotions have used up the effort of the Tick.
+// it has stopped at maxChangesPerPass.
 func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 	getFree := func() timeline.Load { return cell.Timeline.At(now).Free().Minus(cell.cut.getHeadroom(now)) }
 	if p.fleet.all.queues.counts[source]+cell.platform.queues.counts[source] == 0 {
@@ -202,7 +221,11 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 		}
 	}
 	p.scratch.cursors = cursors
-	for len(cursors) > 0 {
+	p.effort += int64(len(cursors))
+	for changeCount := 0; len(cursors) > 0; p.effort++ {
+		if changeCount == maxChangesPerPass {
+			return false
+		}
 		first, firstScore := 0, int64(Never)
 		for index := range cursors {
 			if score := cursors[index].computeScore(now, free); score < firstScore {
@@ -210,17 +233,11 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 			}
 		}
 		cursor := &cursors[first]
-		switch w := cursor.head.waiter; {
-		case w.tier != source || !w.minLoad.FitsIn(free):
-		case p.demoteWaiter(w):
-			if p.effort >= tickEffort {
-				return false
-			}
-		case p.startWaiter(now, p.state.Task(w.id), cell):
-			free = getFree()
-		default:
-			if cursor.missCount++; cursor.missCount == maxMissesPerQueue {
-				cell.nextFillAt = min(cell.nextFillAt+fillDelayPerQueue, now+maxFillDelay)
+		if w := cursor.head.waiter; w.tier == source && w.minLoad.FitsIn(free) {
+			if task := p.state.Task(w.id); p.demoteWaiter(w, task) || p.startWaiter(now, task, cell) {
+				free, changeCount = getFree(), changeCount+1
+			} else {
+				cursor.missCount++
 			}
 		}
 		if cursor.missCount == maxMissesPerQueue || !cursor.advance(free) {
@@ -231,8 +248,7 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 }
 
 // demoteWaiter moves the waiter to a worse tier if its tenant's usage has grown, and reports whether it has.
-func (p *Planner) demoteWaiter(w *waiter) bool {
-	task := p.state.Task(w.id)
+func (p *Planner) demoteWaiter(w *waiter, task *ledgerpb.Task) bool {
 	target := p.findTier(task, w.owner)
 	if target <= w.tier {
 		return false

@@ -8,7 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
-	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
@@ -46,16 +45,9 @@ type fleet struct {
 type pool struct {
 	members []*cellEntry
 	// byFreeLoad holds the schedulable members.
-	byFreeLoad    loadIndex
-	rating        rating
-	isRatingStale bool
-	queues        waitQueues
-}
-
-// rating is the most that any one cell of a pool can ever provide of each resource.
-type rating struct {
-	load            timeline.Load
-	memory, storage int64
+	byFreeLoad loadIndex
+	ratings    ratingSet
+	queues     waitQueues
 }
 
 // cellEntry is a cell with what the planner derives for it.
@@ -83,7 +75,7 @@ type cellEntry struct {
 	nextLimitAt int64
 	// ordinal numbers the cells of a platform.
 	ordinal int
-	// nextFillAt is the earliest time at which waiters are next tried on the cell.
+	// nextFillAt is the earliest time at which the cell next offers its free load.
 	nextFillAt  int64
 	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
@@ -91,6 +83,7 @@ type cellEntry struct {
 	// sampledAt is the last call of sampleCells that visited the cell.
 	sampledAt uint64
 	cut       cutHistory
+	rating    rating
 }
 
 func newFleet() fleet {
@@ -123,9 +116,8 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if record.Liveness != old.GetLiveness() {
 		entry.connectedAt = now
 	}
-	if computeRating(record) != computeRating(old) {
-		f.all.isRatingStale, entry.platform.isRatingStale = true, true
-	}
+	f.setRating(entry, computeRating(record))
+	entry.nextFillAt = 0
 	entry.isSchedulable, entry.validUntil, entry.nextLimitAt = ledger.IsSchedulable(record), getValidity(record), 0
 	entry.cut.observe(now, old, record)
 	f.markChanged(entry)
@@ -140,8 +132,8 @@ func (f *fleet) removeCell(name string) {
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
 		pool.byFreeLoad.remove(entry)
-		pool.isRatingStale = true
 	}
+	f.setRating(entry, rating{})
 }
 
 // replaceTask observes the replacement of old by task. Either may be nil.
@@ -278,44 +270,4 @@ func (f *fleet) listPools(spec *ledgerpb.Spec, pools []*pool) []*pool {
 		}
 	}
 	return pools
-}
-
-func (p *pool) getRating() rating {
-	if p.isRatingStale {
-		p.rating, p.isRatingStale = rating{}, false
-		for _, cell := range p.members {
-			p.rating = p.rating.include(computeRating(cell.Record))
-		}
-	}
-	return p.rating
-}
-
-func (r rating) include(other rating) rating {
-	return rating{
-		load:   timeline.Load{Power: max(r.load.Power, other.load.Power), Heat: max(r.load.Heat, other.load.Heat)},
-		memory: max(r.memory, other.memory), storage: max(r.storage, other.storage),
-	}
-}
-
-// computeRating returns the rating of one cell, which may be nil. What the cell
-// has not yet published or registered is unbounded, so that it rejects no task.
-func computeRating(cell *ledgerpb.Cell) rating {
-	if cell == nil {
-		return rating{}
-	}
-	result := rating{load: timeline.Load{Power: Never, Heat: Never}, memory: Never, storage: Never}
-	if agent := cell.Agent; agent != nil {
-		result.storage = agent.StorageBytes
-		if agent.MemoryBytes > 0 {
-			result.memory = agent.MemoryBytes
-		}
-	}
-	if telemetry := cell.Telemetry; telemetry.GetRatedPower() > 0 && telemetry.GetRatedHeat() > 0 {
-		power, heat := telemetry.RatedPower, telemetry.RatedHeat
-		for _, step := range cell.Limits {
-			power, heat = max(power, step.Power), max(heat, step.Heat)
-		}
-		result.load = timeline.Load{Power: max(0, power-telemetry.SafetyPower), Heat: max(0, heat-telemetry.SafetyHeat)}
-	}
-	return result
 }

@@ -19,13 +19,6 @@ import (
 // Never is the result of NextWakeTime when no work is scheduled.
 const Never = timeline.Forever
 
-// One Tick stops after an effort of tickEffort, which takes about a
-// millisecond. The unit is one profile fit.
-const (
-	tickEffort   = 1_000
-	commitEffort = 4
-)
-
 // Planner decides for one shard. Every replica has one and calls Observe; only
 // the leader calls the other methods. It is not safe for concurrent use.
 //
@@ -48,8 +41,10 @@ type Planner struct {
 	audit *ledgerpb.AuditRecord
 	// callBucket holds the record of its call ID, for as long.
 	callBucket *ledgerpb.Setting
-	// effort counts the work of the Tick in progress, in profile fits.
-	effort  int
+	// effort is the part of getEffort that the ledger does not count, and effortLimit ends the phase in progress.
+	effort, effortLimit int64
+	effortRate          effortRate
+
 	changes []*ledger.Change
 	errs    []error
 
@@ -200,12 +195,12 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 // NextWakeTime is at most now afterwards.
 func (p *Planner) Tick(now int64) {
 	now = max(now, p.state.Time())
-	p.effort = 0
-	p.serveAlarms(now)
-	p.custodian.tick(now)
-	p.promoteWaiters()
-	p.visitCells(now)
-	p.retryWaiters(now)
+	p.effortRate.update(now, p.getEffort())
+	tickLimit := p.getEffort() + tickEffort
+	for _, runPhase := range [...]func(int64){p.serveAlarms, p.custodian.tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
+		p.effortLimit = max(tickLimit, p.getEffort()+minPhaseEffort)
+		runPhase(now)
+	}
 }
 
 // NextWakeTime returns when Tick next has work, which may be in the past, or
@@ -253,7 +248,7 @@ func (p *Planner) commit(transaction *ledgerpb.Transaction) error {
 	if p.callBucket != nil {
 		transaction.Settings, p.callBucket = append(transaction.Settings, p.callBucket), nil
 	}
-	p.effort += commitEffort * (1 + len(transaction.Tasks))
+	p.effort += commitEffort * int64(1+len(transaction.Tasks)+len(transaction.Cells))
 	p.custodian.completeTransaction(transaction)
 	change, err := p.state.Apply(transaction)
 	if err != nil {

@@ -152,13 +152,13 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 }
 
 // promoteWaiters returns demoted waiters to the first tier, as far as their tenant's fallen usage allows.
-func (p *Planner) promoteWaiters() {
-	for len(p.tenants.underShare) > 0 {
+func (p *Planner) promoteWaiters(now int64) {
+	for ; len(p.tenants.underShare) > 0 && p.hasEffortLeft(); p.effort++ {
 		owner := p.tenants.underShare[0]
 		// usage assumes that each promoted waiter gets a reservation.
 		usage := *owner
 		for owner.demoted != nil {
-			if p.effort++; p.effort > tickEffort {
+			if !p.hasEffortLeft() {
 				return
 			}
 			item, _ := owner.demoted.Min()
@@ -167,7 +167,7 @@ func (p *Planner) promoteWaiters() {
 				break
 			}
 			if w.tier == tierOverQuota {
-				p.setRetry(w, 0)
+				p.setRetry(w, now)
 			}
 			p.setTier(w, task, tierWithinShare)
 			usage.startedPower += task.Spec.Power

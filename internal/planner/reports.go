@@ -46,11 +46,11 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 	if computeUncoveredWork(task) == computeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
 		return emptyResult
 	}
-	var displaced []*ledgerpb.Task
 	if computeUncoveredWork(task) > 0 && task.Move == nil {
-		displaced, _ = p.continueTask(now, task, forcePostpone)
+		// Making room reads the whole cell, so it is left to the task's retry, behind which no exit waits.
+		p.continueTask(now, task, forceNone)
 	}
-	return p.commitResult(p.newTransaction(now, append(displaced, task)...), emptyResult)
+	return p.commitResult(p.newTransaction(now, task), emptyResult)
 }
 
 // extendWork grants task, a new record that has done all its work without
@@ -113,7 +113,6 @@ func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
 		return
 	}
-	p.effort += cell.TaskCount()
 	for _, old := range slices.Collect(cell.Tasks()) {
 		if ledger.IsStarted(old) && old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
 			task := copyTask(old)

@@ -12,6 +12,9 @@ import (
 // maxRoomRounds bounds how often makeRoom fits a task again around the holders that could not yield.
 const maxRoomRounds = 3
 
+// maxRoomEffort ends a search for room among cells with very many tasks.
+const maxRoomEffort = 3 * tickEffort
+
 // maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
 const maxPostponedVersion = 16
 
@@ -19,8 +22,10 @@ const maxPostponedVersion = 16
 type force int
 
 const (
-	// forcePostpone only changes the profiles of started tasks that still finish in time.
-	forcePostpone force = iota
+	// forceNone only takes free load.
+	forceNone force = iota
+	// forcePostpone changes the profiles of started tasks that still finish in time.
+	forcePostpone
 	// forceRelocate also takes the profile from small tasks that can continue on another cell.
 	forceRelocate
 	// forceEvict also revokes reservations and takes profiles.
@@ -32,7 +37,7 @@ const (
 // otherwise the cheapest.
 func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, rank class, limit force) *cellPlan {
 	var best *cellPlan
-	remainingAttempts := roomProbeCount
+	remainingAttempts, effortLimit := roomProbeCount, p.getEffort()+maxRoomEffort
 	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || limit == forceRelocate) {
 		remainingAttempts = probeCount
 	}
@@ -48,7 +53,7 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, 
 			best = plan
 		}
 		remainingAttempts--
-		return remainingAttempts == 0 ||
+		return remainingAttempts == 0 || p.getEffort() >= effortLimit ||
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
 	return best

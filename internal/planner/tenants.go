@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
@@ -165,8 +166,10 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	for _, replacement := range change.Quotas {
 		names = append(names, cmp.Or(replacement.New, replacement.Old).Tenant)
 	}
-	if change.Policy.New != nil {
-		names = p.tenants.byName.List()
+	if old, policy := change.Policy.Old, change.Policy.New; policy != nil {
+		if old.ShardCount != policy.ShardCount || !proto.Equal(old.DefaultQuota, policy.DefaultQuota) {
+			names = p.tenants.byName.List()
+		}
 		for _, cell := range p.fleet.all.members {
 			p.fleet.markChanged(cell)
 		}
