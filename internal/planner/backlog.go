@@ -206,7 +206,10 @@ func (p *Planner) setAlarm(w *waiter, alarm int64) {
 // startBookedTask starts task, a new record whose reservation is due, or returns it to the waitlist.
 func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
-	why, isBlocked := p.checkHost(task, cell)
+	why, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant))
+	if !isBlocked {
+		why, isBlocked = p.checkHost(task, cell)
+	}
 	if !isBlocked && (now > computeLatestStart(task)+getPaddingTime(task.Spec)+minFinishMargin || now >= getReservationEnd(task)) {
 		// The shard had no leader when the reservation began.
 		why, isBlocked = cause{

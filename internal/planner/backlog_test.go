@@ -135,6 +135,18 @@ func TestPausedAdmissionDefersUntilResumed(t *testing.T) {
 	s.expectDecision("a", accepted, "WITHIN_BUDGET")
 }
 
+func TestPausedAdmissionStartsNoBookedTask(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("booked", 100, minute, hour, func(spec *pb.Spec) { spec.EarliestStart = s.now + 5*second })
+	s.setPolicy(&pb.Policy{AdmissionPaused: true})
+	s.advance(15 * second)
+
+	s.expectDecision("booked", deferred, "ADMISSION_PAUSED")
+	expectEqual(t, "epoch", s.tasks["booked"].Epoch, 0)
+	s.setPolicy(&pb.Policy{})
+	s.expectStatus("booked", pb.Status_STATUS_STARTED)
+}
+
 func TestReservationAfterEarliestStartIsPulledForward(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.submit("first", 1800, minute, minute+second)

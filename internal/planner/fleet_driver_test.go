@@ -114,7 +114,7 @@ func (d *fleetDriver) deliverChanges() {
 	}
 	for _, change := range d.planner.TakeChanges() {
 		change.Encode(make([]byte, change.Transaction.SizeVT()))
-		d.state.Compact(change)
+		d.state.Compact(change.AppendLiveTasks(nil))
 		for _, task := range change.Transaction.Tasks {
 			if delete(d.revisions, task.Id); !ledger.IsStarted(task) {
 				continue
