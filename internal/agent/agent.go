@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/fault"
@@ -69,14 +70,15 @@ type agent struct {
 	startedAt time.Time
 	record    *ledgerpb.Agent
 	// cells is in order of name. It and cellsByName never change.
-	cells       []*cell
-	cellsByName map[string]*cell
-	exits       *exitLog
-	sensor      *sensor
-	lease       readingLease
-	metrics     *metrics
-	timers      timerQueue
-	threads     *threadGovernor
+	cells          []*cell
+	cellsByName    map[string]*cell
+	exits          *exitLog
+	sensor         *sensor
+	lease          readingLease
+	metrics        *metrics
+	timers         timerQueue
+	threads        *threadGovernor
+	connectionPool *checkpoint.ConnectionPool
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
@@ -102,7 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	a.sensor, a.timers.changed, a.threads = newSensor(a), newSignal(), newThreadGovernor(len(identity.Cells))
-	a.lease.agent = a
+	a.lease.agent, a.connectionPool = a, newConnectionPool(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
 	}

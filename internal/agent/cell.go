@@ -59,7 +59,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.store.Faults = a.Injector
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
-		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter,
+		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
 	})
 	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds()}
 	storedObjects, err := c.store.ListObjects()

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,12 +14,6 @@ import (
 const minFreeBytes = 16 << 20
 
 var errDiskShortage = errors.New("the cell's disk may have made the job fail")
-
-// isExhaustion reports whether err is a lack of this machine's resources, which is no fault of a job.
-func isExhaustion(err error) bool {
-	return slices.ContainsFunc([]error{unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN},
-		func(cause error) bool { return errors.Is(err, cause) })
-}
 
 // checkFreeSpace returns errDiskShortage unless the job could still write all
 // that its task allows. A program that meets a full disk just exits with an

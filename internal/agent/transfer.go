@@ -7,6 +7,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/backplane"
@@ -18,7 +20,16 @@ const (
 	handshakeTimeout = 10 * time.Second
 	// scheduleTimeout is how far this cell's schedule may lag behind a peer's.
 	scheduleTimeout = 3 * time.Second
+	// maxIdleConnectionsPerCell counts those dialed and those accepted.
+	maxIdleConnectionsPerCell = 128
 )
+
+// newConnectionPool returns a pool that takes at most a quarter of the process's file descriptors.
+func newConnectionPool(cellCount int) *checkpoint.ConnectionPool {
+	var limit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	return checkpoint.NewConnectionPool(min(cellCount*maxIdleConnectionsPerCell, int(limit.Cur/4)))
+}
 
 func (a *agent) acceptTransfers() {
 	defer context.AfterFunc(a.ctx, func() { a.Listener.Close() })()

@@ -155,7 +155,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 		}
 	}
 	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
-	if w.instance, err = jobDriver.Start(ctx, w.job); isExhaustion(err) {
+	if w.instance, err = jobDriver.Start(ctx, w.job); driver.IsExhaustion(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)

@@ -51,12 +51,15 @@ type Proxy struct {
 	limiters   []*rate.Limiter // By platform; tokens are bytes.
 	sliceBytes int
 	buffers    sync.Pool
+	relays     *relayTable
 }
 
 // NewProxy returns a proxy that caps each of platformCount backplanes at bitsPerSecond.
-func NewProxy(fleet Fleet, platformCount int, bitsPerSecond float64) *Proxy {
+// It has at most maxRelayCount connections, of two file descriptors each.
+func NewProxy(fleet Fleet, platformCount int, bitsPerSecond float64, maxRelayCount int) *Proxy {
 	bytesPerSecond := bitsPerSecond / 8
 	proxy := &Proxy{fleet: fleet, sliceBytes: int(min(max(bytesPerSecond*sliceDuration.Seconds(), minSliceBytes), maxSliceBytes))}
+	proxy.relays = &relayTable{capacity: maxRelayCount, relays: map[*relay]struct{}{}}
 	proxy.buffers.New = func() any { return new(make([]byte, proxy.sliceBytes)) }
 	burstBytes := max(proxy.sliceBytes, int(bytesPerSecond*burstDuration.Seconds()))
 	for range platformCount {
@@ -78,16 +81,22 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connections.Go(func() { p.serveConnection(ctx, connection.(*net.TCPConn)) })
+		if !p.relays.waitForRoom(ctx) {
+			connection.Close()
+			return
+		}
+		relayCtx, added := p.relays.addRelay(ctx)
+		connections.Go(func() {
+			defer p.relays.removeRelay(added)
+			p.serveConnection(relayCtx, connection.(*net.TCPConn), added)
+		})
 	}
 }
 
-func (p *Proxy) serveConnection(ctx context.Context, client *net.TCPConn) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (p *Proxy) serveConnection(ctx context.Context, client *net.TCPConn, r *relay) {
 	context.AfterFunc(ctx, func() { client.Close() })
 
-	timeout := time.AfterFunc(handshakeTimeout, cancel)
+	timeout := time.AfterFunc(handshakeTimeout, r.cancel)
 	source, target, server, err := p.connectTarget(ctx, client)
 	timeout.Stop()
 	if err != nil {
@@ -98,15 +107,16 @@ func (p *Proxy) serveConnection(ctx context.Context, client *net.TCPConn) {
 	if _, err := fmt.Fprintln(client, "OK"); err != nil {
 		return
 	}
-	relay := func(reader, writer *net.TCPConn, source, target Endpoint) {
+	r.recordActivity()
+	forward := func(reader, writer *net.TCPConn, source, target Endpoint) {
 		// The end of one direction is passed on, and leaves the other open.
-		if err := p.copyBytes(ctx, reader, writer, source, target); !errors.Is(err, io.EOF) || writer.CloseWrite() != nil {
-			cancel()
+		if err := p.copyBytes(ctx, r, reader, writer, source, target); !errors.Is(err, io.EOF) || writer.CloseWrite() != nil {
+			r.cancel()
 		}
 	}
 	var reverse sync.WaitGroup
-	reverse.Go(func() { relay(server.(*net.TCPConn), client, target, source) })
-	relay(client, server.(*net.TCPConn), source, target)
+	reverse.Go(func() { forward(server.(*net.TCPConn), client, target, source) })
+	forward(client, server.(*net.TCPConn), source, target)
 	reverse.Wait()
 }
 
@@ -140,7 +150,7 @@ func (p *Proxy) connectTarget(ctx context.Context, client net.Conn) (source, tar
 }
 
 // copyBytes forwards one direction until an error, which is io.EOF at its end.
-func (p *Proxy) copyBytes(ctx context.Context, reader, writer *net.TCPConn, source, target Endpoint) error {
+func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCPConn, source, target Endpoint) error {
 	socket, err := reader.SyscallConn()
 	for err == nil {
 		var buffer *[]byte
@@ -148,6 +158,7 @@ func (p *Proxy) copyBytes(ctx context.Context, reader, writer *net.TCPConn, sour
 		if buffer, byteCount, err = p.readSlice(socket); err != nil {
 			break
 		}
+		r.recordActivity()
 		if err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err == nil {
 			byteCount, err = writer.Write((*buffer)[:byteCount])
 			p.fleet.RecordTransfer(source.CellIndex, target.CellIndex, byteCount)

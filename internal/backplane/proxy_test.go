@@ -18,6 +18,8 @@ import (
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
+const testRelayCount = 16
+
 // testFleet has the cells a0, a1, b0 and c0, on the platforms a, b and c. Only c0 has no address,
 // and only b0 has no key. Another cell's key is its name.
 type testFleet struct {
@@ -52,7 +54,7 @@ func startFleet(t testing.TB, bitsPerSecond float64, handle func(net.Conn)) *tes
 	proxyListener, cellListener := listen(), listen()
 	fleet := &testFleet{proxyAddress: proxyListener.Addr().String(), cellAddress: cellListener.Addr().String()}
 	var group sync.WaitGroup
-	group.Go(func() { NewProxy(fleet, 3, bitsPerSecond).Serve(t.Context(), proxyListener) })
+	group.Go(func() { NewProxy(fleet, 3, bitsPerSecond, testRelayCount).Serve(t.Context(), proxyListener) })
 	group.Go(func() {
 		for connection, err := cellListener.Accept(); err == nil; connection, err = cellListener.Accept() {
 			group.Go(func() {
@@ -105,6 +107,41 @@ func discardBytes(connection net.Conn) {
 		if _, err := connection.Read(buffer); err != nil {
 			return
 		}
+	}
+}
+
+func TestFullProxyClosesIdleConnectionsAndKeepsActiveOnes(t *testing.T) {
+	fleet := startFleet(t, 10e9, func(connection net.Conn) { _, _ = io.Copy(connection, connection) })
+	echoByte := func(connection net.Conn) error {
+		_, err := connection.Write([]byte{0})
+		if err == nil {
+			_, err = connection.Read([]byte{0})
+		}
+		return err
+	}
+	var connections [testRelayCount + 1]net.Conn
+	dial := func(index int) {
+		var err error
+		if connections[index], err = fleet.dialCell(t, "a0", "a0", "b0"); err != nil {
+			t.Error(err)
+		}
+	}
+	for index := range testRelayCount {
+		dial(index)
+	}
+
+	var isDialed atomic.Bool
+	go func() {
+		dial(testRelayCount)
+		isDialed.Store(true)
+	}()
+	for !isDialed.Load() {
+		_ = echoByte(connections[0]) // A failure is permanent, and is checked below.
+		time.Sleep(10 * time.Millisecond)
+	}
+
+	if activeErr, idleErr := echoByte(connections[0]), echoByte(connections[1]); activeErr != nil || idleErr == nil {
+		t.Errorf("error of the active connection = %v, and of the oldest idle one = %v, expected only the latter", activeErr, idleErr)
 	}
 }
 

@@ -142,6 +142,7 @@ func startCell(t testing.TB, name string, wrap func(net.Conn) net.Conn, options 
 	cell := &testCell{peer: Peer{name, listener.Addr().String()}}
 	config := TransportConfig{
 		Store:     NewStore(filepath.Join(t.TempDir(), "store")),
+		Pool:      NewConnectionPool(16),
 		Authorize: func(context.Context, Access) (Permit, error) { return Permit{}, nil },
 		Dial: func(ctx context.Context, peer Peer) (net.Conn, error) {
 			conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", peer.Address)

@@ -88,8 +88,8 @@ func (s *sender) pushChain(ctx context.Context, chain []Peer) ([]Receipt, error)
 
 // push sends to the first peer of chain, and returns the receipts of all of chain.
 func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
-	if idle := s.pool.takeConnection(chain[0]); idle != nil {
-		receipts, wasClosed, err := s.pushOnConnection(ctx, chain, idle.Conn, idle.dialedAt)
+	if idle := s.config.Pool.takeConnection(route{s.Transport, chain[0]}); idle != nil {
+		receipts, wasClosed, err := s.pushOnConnection(ctx, chain, idle.Conn, idle.expiresAt)
 		if !wasClosed {
 			return receipts, err
 		}
@@ -98,13 +98,13 @@ func (s *sender) push(ctx context.Context, chain []Peer) ([]Receipt, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipts, _, err := s.pushOnConnection(ctx, chain, conn, time.Now())
+	receipts, _, err := s.pushOnConnection(ctx, chain, conn, time.Now().Add(maxConnectionAge))
 	return receipts, err
 }
 
 // pushOnConnection is push on conn, which it then pools or closes. wasClosed tells
 // that the peer had closed conn beforehand.
-func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Conn, dialedAt time.Time) (_ []Receipt, wasClosed bool, _ error) {
+func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Conn, expiresAt time.Time) (_ []Receipt, wasClosed bool, _ error) {
 	peer, hello := chain[0], s.newHello(pb.Operation_OPERATION_PUSH)
 	hello.Chain = encodeChain(chain[1:])
 	main := newStream(ctx, conn, peer.Name, s.config.StallTimeout)
@@ -126,11 +126,11 @@ func (s *sender) pushOnConnection(ctx context.Context, chain []Peer, conn net.Co
 		})
 	}
 	if err != nil {
-		return nil, !main.hasRead && errors.Is(err, ErrUnreachable) && !errors.Is(err, os.ErrDeadlineExceeded), err
+		return nil, !main.hasReadFrame && errors.Is(err, ErrUnreachable) && !errors.Is(err, os.ErrDeadlineExceeded), err
 	}
 	receipts, err := main.decodeReceipts(chain, encoded)
 	if err == nil && main.detach() {
-		s.pool.addConnection(peer, conn, dialedAt)
+		s.config.Pool.addConnection(conn, route{s.Transport, peer}, expiresAt)
 	}
 	return receipts, false, err
 }

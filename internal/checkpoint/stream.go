@@ -60,7 +60,8 @@ type stream struct {
 	// readDeadline is that of conn. isIdle keeps it from being extended.
 	readDeadline time.Time
 	isIdle       bool
-	hasRead      bool
+	// hasReadFrame ignores heartbeats, which may be left from the previous stream on conn.
+	hasReadFrame bool
 	// permit is set on the accepting side, once it has authorized the transfer.
 	permit Permit
 }
@@ -127,9 +128,7 @@ func (s *stream) Read(data []byte) (int, error) {
 			return 0, err
 		}
 	}
-	byteCount, err := s.conn.Read(data)
-	s.hasRead = s.hasRead || byteCount > 0
-	return byteCount, err
+	return s.conn.Read(data)
 }
 
 // readFrame returns the next frame that is not a heartbeat. The payload is valid
@@ -149,6 +148,7 @@ func (s *stream) readFrame(ctx context.Context) (frameType, []byte, error) {
 			return 0, nil, s.wrapNetworkError(err)
 		}
 		if kind := frameType(header[0]); kind != frameHeartbeat {
+			s.hasReadFrame = true
 			return kind, payload, nil
 		}
 	}

@@ -67,23 +67,25 @@ type TransportConfig struct {
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
 	SendLimiter    *Limiter
 	ReceiveLimiter *Limiter
+	// Pool keeps connections for further pushes. Nil keeps none.
+	Pool *ConnectionPool
 	// StallTimeout is how long a peer may be silent. The default is 10 s.
 	StallTimeout time.Duration
 }
 
 // Transport sends and receives the versions of one store. It is safe for
-// concurrent use, and holds only idle connections between calls.
+// concurrent use, and holds nothing between calls.
 type Transport struct {
 	config     TransportConfig
 	lastTicket atomic.Uint64
 	// pendingJoins maps a joinKey to the channel that awaits the stream.
 	pendingJoins sync.Map
-	pool         connectionPool
 }
 
 // NewTransport returns a Transport.
 func NewTransport(config TransportConfig) *Transport {
 	config.StallTimeout = cmp.Or(config.StallTimeout, defaultStallTimeout)
+	config.Pool = cmp.Or(config.Pool, NewConnectionPool(0))
 	return &Transport{config: config}
 }
 
@@ -179,19 +181,23 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 	expiresAt := time.Now().Add(maxConnectionAge + acceptorGracePeriod)
 	for isReused := false; ; isReused = true {
 		s := newStream(ctx, conn, peerName, t.config.StallTimeout)
+		var idle *idleConnection
 		if s.isIdle = isReused; isReused {
-			_ = conn.SetReadDeadline(expiresAt) // If it fails, so does the read.
+			_ = conn.SetReadDeadline(time.Time{}) // If it fails, so does the read.
+			idle = t.config.Pool.addConnection(conn, route{}, expiresAt)
 		}
 		hello := &pb.Hello{}
-		if err := s.readMessage(frameHello, hello); err != nil {
-			if s.close(); isReused {
-				return nil
-			}
+		err := s.readMessage(frameHello, hello)
+		if isReused && (!t.config.Pool.removeConnection(idle) || err != nil) {
+			s.close()
+			return nil
+		} else if err != nil {
+			s.close()
 			return err
 		}
 		s.isIdle = false
 		go s.sendHeartbeats()
-		err := t.serveStream(s, hello)
+		err = t.serveStream(s, hello)
 		if s.permit.OnEnded != nil {
 			s.permit.OnEnded(err)
 		}

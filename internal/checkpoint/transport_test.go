@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"container/list"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -290,6 +291,36 @@ func TestPushesShareAConnectionUntilThePeerClosesIt(t *testing.T) {
 		requireRestores(t, target.store, version, source)
 		if dialCount.Load() != expectedDialCount || endedCount.Load() < int64(sequence) {
 			t.Fatalf("push %d: %d dials and %d ended transfers, expected %d dials", sequence, dialCount.Load(), endedCount.Load(), expectedDialCount)
+		}
+	}
+}
+
+func TestFullPoolClosesLeastRecentlyUsedConnection(t *testing.T) {
+	for _, side := range []string{"dialer", "acceptor"} {
+		var dialCount atomic.Int64
+		pools := map[string]*ConnectionPool{"dialer": NewConnectionPool(3), "acceptor": NewConnectionPool(3)}
+		pools[side] = NewConnectionPool(2)
+		usePool := func(side string) func(*TransportConfig) {
+			return func(config *TransportConfig) { config.Pool = pools[side] }
+		}
+		origin := startCell(t, "origin", nil, countDials(&dialCount), usePool("dialer"))
+		var targets []*testCell
+		for _, name := range []string{"a", "b", "c"} {
+			targets = append(targets, startCell(t, name, nil, usePool("acceptor")))
+		}
+		version := captureState(t, origin.store, createSource(t, 100), 1).Version
+		var newest *list.Element
+		for _, targetIndex := range []int{0, 1, 0, 2, 0, 1} {
+			requireNoError(t, replicate(t, origin, version, targets[targetIndex])[0].Err)
+			// The acceptor pools its end after it has sent the receipt.
+			for previous := newest; newest == previous || newest == nil; time.Sleep(time.Millisecond) {
+				pools["acceptor"].mutex.Lock()
+				newest = pools["acceptor"].idle.Back()
+				pools["acceptor"].mutex.Unlock()
+			}
+		}
+		if dialCount.Load() != 4 {
+			t.Errorf("%s's pool: dial count = %d, expected 4, with only the connection to b closed", side, dialCount.Load())
 		}
 	}
 }

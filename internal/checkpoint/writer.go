@@ -102,10 +102,18 @@ func (w *writer) findMissingChunks(ctx context.Context, chunks []chunk) ([]chunk
 
 func (w *writer) requireChunks(ctx context.Context, chunks []chunk) error {
 	missing, err := w.findMissingChunks(ctx, chunks)
-	if err == nil && len(missing) > 0 {
-		return fmt.Errorf("%d of %d chunks are damaged or missing: %w", len(missing), len(chunks), ErrCorrupt)
+	if err != nil {
+		return err
 	}
-	return err
+	// A chunk also counts as missing if it could not be opened, which is no damage.
+	scratch := acquireBuffer()
+	defer scratch.release()
+	for _, c := range missing {
+		if _, err := w.object.readChunk(c, scratch); err != nil {
+			return fmt.Errorf("%d of %d chunks are unreadable: %w", len(missing), len(chunks), err)
+		}
+	}
+	return nil
 }
 
 func (w *writer) isAdded(digest Digest) bool {

@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -23,6 +26,12 @@ const (
 // ErrJobFailed marks an error of Instance.Pause that fails the job's attempt.
 // The agent retries after any other.
 var ErrJobFailed = errors.New("job failed")
+
+// IsExhaustion reports whether err is a lack of this machine's resources, which is no fault of a job.
+func IsExhaustion(err error) bool {
+	return slices.ContainsFunc([]error{unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN},
+		func(cause error) bool { return errors.Is(err, cause) })
+}
 
 // ComputeDirtyShare returns the share of its state that a job is declared to
 // rewrite while it does work microjoules. The share may exceed 1. The declaration

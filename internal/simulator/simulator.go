@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -146,7 +147,10 @@ func (s *Simulator) RegisterServices(server grpc.ServiceRegistrar) {
 
 // Run runs the models, the publisher and the backplanes until ctx ends.
 func (s *Simulator) Run(ctx context.Context, backplaneListener net.Listener) {
-	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond)
+	var descriptorLimit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &descriptorLimit) // fails only for an unknown resource
+	// The proxy leaves half of the descriptors to the sensor streams.
+	proxy := backplane.NewProxy(s, s.config.Fleet.Platforms, s.config.Fleet.BackplaneBitsPerSecond, int(descriptorLimit.Cur/4))
 	var group sync.WaitGroup
 	group.Go(func() { proxy.Serve(ctx, backplaneListener) })
 	group.Go(func() { s.runPublisher(ctx) })

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 	"unsafe"
@@ -286,6 +287,24 @@ func TestJobOverItsLimitFails(t *testing.T) {
 		j := startScript(t, script, func(spec *ledgerpb.Spec) { spec.StateBytes, spec.MemoryBytes = 1_000_000, 100<<20 })
 		if exit := <-j.exits; !strings.Contains(exit.Failure, expected) {
 			t.Errorf("%s: exit = %+v, expected a failure that names %s", script, exit, expected)
+		}
+	}
+}
+
+func TestJobIsInterruptedIfAgentLacksDescriptorsForItsOutputs(t *testing.T) {
+	var limit syscall.Rlimit
+	requireNoError(t, syscall.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	for _, destination := range []string{"> report", "| umbra stage report"} {
+		// The data exceeds the buffers of a socket, so the agent has accepted the call by then.
+		j := startScript(t, "{ head -c 8M /dev/zero; echo > written; until test -d exhausted; do sleep 0.01; done; } "+destination,
+			func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"report"} })
+		waitUntil(t, "the job has written its data", func() bool { return j.readState("written") != "" })
+		requireNoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+		requireNoError(t, os.Mkdir(filepath.Join(j.StateDirectory, "exhausted"), 0o755))
+		exit := <-j.exits
+		requireNoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+		if exit != (driver.Exit{Interrupted: true}) {
+			t.Errorf("%s: exit = %+v, expected an interruption", command, exit)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -36,6 +37,8 @@ type instance struct {
 	socket  *socketServer
 	gate    pauseGate
 	points  *consistentPoints
+	// hasMetExhaustion is set once a call of the job has failed because the agent lacked a resource.
+	hasMetExhaustion atomic.Bool
 
 	// ctx ends on Stop.
 	ctx      context.Context
@@ -99,7 +102,7 @@ func (i *instance) awaitExit() {
 	var err error
 	if exit == (driver.Exit{}) {
 		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
-	} else if i.points.mustRestart() {
+	} else if i.points.mustRestart() || exit.Failure == "" && i.hasMetExhaustion.Load() {
 		exit = driver.Exit{Interrupted: true}
 	} else {
 		i.saveLogsForRetry()
@@ -109,7 +112,9 @@ func (i *instance) awaitExit() {
 		if err == nil && exit == (driver.Exit{}) {
 			err = i.outputs.stageSpooled()
 		}
-		if err != nil {
+		if driver.IsExhaustion(err) {
+			exit = driver.Exit{Interrupted: true}
+		} else if err != nil {
 			exit.Failure = "commit outputs: " + err.Error()
 		}
 		i.job.Host.NotifyExit(exit)

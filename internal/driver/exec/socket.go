@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/net/netutil"
 
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/jobapi"
 )
 
@@ -69,6 +70,9 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	default:
 		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
 		return
+	}
+	if driver.IsExhaustion(err) {
+		i.hasMetExhaustion.Store(true)
 	}
 	if err != nil {
 		http.Error(response, err.Error(), selectStatus(err))
