@@ -304,7 +304,7 @@ func TestJobIsInterruptedIfAgentLacksDescriptorsForItsOutputs(t *testing.T) {
 		exit := <-j.exits
 		requireNoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &limit))
 		if exit != (driver.Exit{Interrupted: true}) {
-			t.Errorf("%s: exit = %+v, expected an interruption", command, exit)
+			t.Errorf("%s: exit = %+v, expected an interruption", destination, exit)
 		}
 	}
 }
