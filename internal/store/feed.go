@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -23,21 +26,32 @@ const (
 // ErrCursorExpired means that the change feed no longer holds the requested transactions.
 var ErrCursorExpired = errors.New("cursor has expired")
 
-// recentTransactions is a ring of the transactions with a sequence in (floor, last].
-type recentTransactions struct {
-	ring        []*ledgerpb.Transaction
+// recentCommits holds the transactions with a sequence in (floor, last]:
+// all that are not yet written, and at least the last recentCapacity.
+type recentCommits struct {
+	commits     []recentCommit
 	floor, last uint64
 }
 
-func newRecentTransactions(sequence uint64) recentTransactions {
-	return recentTransactions{ring: make([]*ledgerpb.Transaction, recentCapacity), floor: sequence, last: sequence}
+type recentCommit struct {
+	lastSequence uint64
+	changes      []*ledger.Change
 }
 
-func (r *recentTransactions) add(transaction *ledgerpb.Transaction) {
-	r.last = transaction.Sequence
-	r.ring[r.last%recentCapacity] = transaction
-	if r.last-r.floor > recentCapacity {
-		r.floor++
+func (r *recentCommits) add(changes []*ledger.Change) {
+	r.last = changes[len(changes)-1].Transaction.Sequence
+	r.commits = append(r.commits, recentCommit{r.last, changes})
+}
+
+// findCommit returns the index of the first commit that has a transaction after the given sequence.
+func (r *recentCommits) findCommit(after uint64) int {
+	return sort.Search(len(r.commits), func(index int) bool { return r.commits[index].lastSequence > after })
+}
+
+func (r *recentCommits) trim(writtenSequence uint64) {
+	if count := r.findCommit(min(writtenSequence, r.last-min(r.last, recentCapacity))); count > 0 {
+		r.floor = r.commits[count-1].lastSequence
+		r.commits = slices.Delete(r.commits, 0, count)
 	}
 }
 
@@ -45,13 +59,19 @@ func (r *recentTransactions) add(transaction *ledgerpb.Transaction) {
 // that one has not been appended. A reader has its own cursor, so a slow one
 // delays nothing; its cursor expires instead.
 func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transaction, error) {
-	if transactions, isRecent := s.readRecentFeed(after); isRecent {
+	var transactions []*ledgerpb.Transaction
+	if commits, isRecent := s.listRecentCommits(after); isRecent {
+		for _, commit := range commits {
+			changeCount := uint64(len(commit.changes))
+			for _, change := range commit.changes[changeCount-min(changeCount, commit.lastSequence-after):] {
+				transactions = append(transactions, change.Transaction)
+			}
+		}
 		return transactions, nil
 	}
-	if err := s.WaitUntilWritten(ctx, after+1); err != nil {
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	var transactions []*ledgerpb.Transaction
 	byteCount := 0
 	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, after+1), func(key, value []byte) (bool, error) {
 		batch := &storepb.Batch{}
@@ -72,24 +92,34 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 	return transactions, err
 }
 
-func (s *Store) readRecentFeed(after uint64) ([]*ledgerpb.Transaction, bool) {
+// listRecentCommits returns the commits with about recentCapacity transactions from sequence after+1.
+func (s *Store) listRecentCommits(after uint64) (_ []recentCommit, isRecent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if after < s.recent.floor {
 		return nil, false
 	}
-	transactions := make([]*ledgerpb.Transaction, s.recent.last-min(after, s.recent.last))
-	for index := range transactions {
-		transactions[index] = s.recent.ring[(after+1+uint64(index))%recentCapacity]
-	}
-	return transactions, true
+	start := s.recent.findCommit(after)
+	end := min(s.recent.findCommit(after+recentCapacity)+1, len(s.recent.commits))
+	return slices.Clone(s.recent.commits[start:max(start, end)]), true
 }
 
-// addToFeed stores the batch that ends with the progress's sequence.
-func (w *writer) addToFeed(encodedBatch []byte) {
-	progress := w.progress
-	w.rows.put(makeNumberKey(tableFeed, progress.Sequence), encodedBatch)
-	progress.FeedSegmentBytes += int64(len(encodedBatch))
+func (w *writer) addToFeed(commits []Commit) {
+	for _, commit := range commits {
+		if count := len(commit.Changes); count > 0 {
+			w.feed.addRow(commit.Changes[count-1].Transaction.Sequence, commit.Data)
+		}
+	}
+	w.progress.FeedSegmentBytes += int64(w.feed.byteCount)
+	w.unflushedLogBytes += w.feed.byteCount
+}
+
+// getNextFeedFloor returns the last sequence that the next trimFeed may discard.
+func (w *writer) getNextFeedFloor() uint64 {
+	if ends := w.progress.FeedSegmentEnds; len(ends) >= feedSegments-1 {
+		return ends[0]
+	}
+	return 0
 }
 
 // trimFeed closes a full segment, and discards the oldest one. A segment ends

@@ -16,7 +16,8 @@ const (
 	tableArtifacts     = 'a' // tenant, name -> object id
 	tableCells         = 'c' // name -> Cell
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
-	tableFinishedTasks = 'f' // task id -> Task
+	tableShortTasks    = 'e' // task id -> a Task that finished while it was young
+	tableFinishedTasks = 'f' // task id -> any other finished Task
 	tableLiveTasks     = 'l' // task id -> Task
 	tableProgress      = 'm' // -> Progress
 	tableObjects       = 'o' // object id -> Object
@@ -28,6 +29,13 @@ const (
 	tableUsage         = 'u' // tenant -> Usage
 	tableFeed          = 'w' // last sequence -> Batch
 	tableExpiry        = 'x' // time, sequence, part -> the keys to delete one retention after time
+)
+
+// The tables of tasks, in the order in which a task moves.
+var (
+	taskTables     = []byte{tableLiveTasks, tableShortTasks, tableFinishedTasks}
+	liveTables     = taskTables[:1]
+	finishedTables = taskTables[1:]
 )
 
 const (

@@ -48,15 +48,16 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 		(len(filter.RequestIds) == 0 || slices.Contains(filter.RequestIds, task.RequestId))
 }
 
+func isFinishedStatus(status ledgerpb.Status) bool {
+	return status != ledgerpb.Status_STATUS_PENDING && status != ledgerpb.Status_STATUS_STARTED
+}
+
 // ListTasks returns one tenant's tasks in order of request ID, or every tenant's in order of
 // submission. The latter reads no history if filter names only unfinished statuses.
 func (s *Store) ListTasks(filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
-	isLiveOnly := len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, func(status ledgerpb.Status) bool {
-		return status != ledgerpb.Status_STATUS_PENDING && status != ledgerpb.Status_STATUS_STARTED
-	})
-	tables := []byte{tableLiveTasks, tableFinishedTasks}
-	if isLiveOnly {
-		tables = tables[:1]
+	tables := taskTables
+	if len(filter.Statuses) > 0 && !slices.ContainsFunc(filter.Statuses, isFinishedStatus) {
+		tables = liveTables
 	}
 	switch {
 	case filter.Tenant == "":
@@ -77,7 +78,7 @@ func (s *Store) listNamedTasks(filter *storepb.TaskFilter, page Page) ([]*ledger
 		if len(tasks) == page.Size {
 			return tasks, []byte(requestID), nil
 		}
-		task, err := s.FindTask(RequestKey{filter.Tenant, requestID})
+		task, err := s.readRequest(RequestKey{filter.Tenant, requestID})
 		if err != nil {
 			return nil, nil, err
 		}

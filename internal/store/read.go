@@ -2,12 +2,14 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -32,16 +34,30 @@ type RequestKey struct{ Tenant, RequestID string }
 // FindFinishedTasks looks up finished tasks and pointers. It skips a zero key.
 func (s *Store) FindFinishedTasks(keys []RequestKey) (*Lookup, error) {
 	lookup := &Lookup{Sequence: s.WrittenSequence(), Tasks: make([]*ledgerpb.Task, len(keys))}
-	return lookup, s.visitTaskIDs(keys, func(index int, id uint64) (err error) {
-		lookup.Tasks[index], err = s.readTask(tableFinishedTasks, id)
+	return lookup, s.visitTaskIDs(keys, func(index int, id uint64) error {
+		task, err := s.readTask(finishedTables, id)
+		if task != nil && ledger.IsFinished(task) {
+			lookup.Tasks[index] = task
+		}
 		return err
 	})
 }
 
 // FindTask returns the live task, finished task or pointer with the given key, or nil.
-func (s *Store) FindTask(key RequestKey) (task *ledgerpb.Task, err error) {
+// A later read of its decisions or its object reflects at least the same transactions.
+func (s *Store) FindTask(key RequestKey) (*ledgerpb.Task, error) {
+	task, err := s.readRequest(key)
+	if task != nil {
+		// The record of a young task may be from the write in progress.
+		err = s.waitFor(context.Background(), &s.written, s.young.getSequence())
+	}
+	return task, err
+}
+
+// readRequest is FindTask without its guarantee for later reads.
+func (s *Store) readRequest(key RequestKey) (task *ledgerpb.Task, err error) {
 	err = s.visitTaskIDs([]RequestKey{key}, func(_ int, id uint64) (err error) {
-		task, err = s.readAnyTask(id)
+		task, err = s.readTask(taskTables, id)
 		return err
 	})
 	return task, err
@@ -120,18 +136,27 @@ func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64)
 	return nil
 }
 
-// readAnyTask reads the live table first, so it finds a task that finishes between its two reads.
-func (s *Store) readAnyTask(id uint64) (*ledgerpb.Task, error) {
-	if task, err := s.readTask(tableLiveTasks, id); task != nil || err != nil {
-		return task, err
+// readTask returns the task with the given id if it is young or in one of tables, or nil.
+// It searches in the order in which a task moves, so it finds one that moves meanwhile.
+func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
+	if record := s.young.findRecord(id); record != nil {
+		return s.decodeTask(id, record)
 	}
-	return s.readTask(tableFinishedTasks, id)
+	task := &ledgerpb.Task{}
+	for _, table := range tables {
+		if found, err := s.readRecord(makeNumberKey(table, id), task); err != nil {
+			return nil, err
+		} else if found {
+			return task, nil
+		}
+	}
+	return nil, nil
 }
 
-func (s *Store) readTask(table byte, id uint64) (*ledgerpb.Task, error) {
+func (s *Store) decodeTask(id uint64, record []byte) (*ledgerpb.Task, error) {
 	task := &ledgerpb.Task{}
-	if found, err := s.readRecord(makeNumberKey(table, id), task); !found {
-		return nil, err
+	if err := task.UnmarshalVT(record); err != nil {
+		return nil, s.reportCorruption(fmt.Errorf("task %d: %w", id, err))
 	}
 	return task, nil
 }

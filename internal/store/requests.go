@@ -14,7 +14,7 @@ func (s *Store) FindRequests(keys []*ledgerpb.TaskKey) (tasks []*ledgerpb.Task, 
 		requestKeys[index] = RequestKey{key.GetTenant(), key.GetRequestId()}
 	}
 	err = s.visitTaskIDs(requestKeys, func(_ int, id uint64) error {
-		task, err := s.readAnyTask(id)
+		task, err := s.readTask(taskTables, id)
 		if task != nil {
 			tasks = append(tasks, task)
 		}
@@ -32,7 +32,7 @@ func (s *Store) ListSlotRequests(isSelected []bool, page Page) ([]*ledgerpb.Task
 			return nil, nil
 		}
 		// A later record supersedes an earlier one with the same request ID.
-		task, err := s.FindTask(RequestKey{tenant, requestID})
+		task, err := s.readRequest(RequestKey{tenant, requestID})
 		if task.GetId() != parseLastNumber(key) {
 			return nil, err
 		}

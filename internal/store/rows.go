@@ -25,7 +25,7 @@ func (w *writer) addCommit(commit Commit) {
 		w.addOtherRecords(change)
 		w.progress.Sequence, w.progress.Time = transaction.Sequence, transaction.Time
 	}
-	w.addToFeed(commit.Data)
+	w.young.addBatch(commit.Data, w.progress.Sequence, w.progress.YoungFloor, commit.Changes[0].Transaction.Time)
 }
 
 // prefetchChanges loads what addTask reads, which another core wrote. Each loop follows one level of pointers.
@@ -61,15 +61,20 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	} else if superseded := old.Decision; superseded.GetVersion() != task.Decision.GetVersion() {
 		w.rows.putRecord(makeNumberKey(tableDecisions, task.Id, superseded.GetVersion()), superseded)
 	}
+	isYoung := task.Id > w.progress.YoungFloor
 	if !ledger.IsFinished(task) {
-		w.rows.put(makeNumberKey(tableLiveTasks, task.Id), encodedTask)
+		if !isYoung {
+			w.rows.put(makeNumberKey(tableLiveTasks, task.Id), encodedTask)
+		}
 		return
 	}
-	if old != nil {
+	if isYoung {
+		w.expiry.addTask(task, tableShortTasks, now)
+	} else {
 		w.rows.delete(makeNumberKey(tableLiveTasks, task.Id))
+		w.rows.put(makeNumberKey(tableFinishedTasks, task.Id), encodedTask)
+		w.expiry.addTask(task, tableFinishedTasks, now)
 	}
-	w.rows.put(makeNumberKey(tableFinishedTasks, task.Id), encodedTask)
-	w.expiry.addTask(task, now)
 	addHistory(w.usage.addTask(task), task, len(encodedTask), now, getRetention(w.policy))
 }
 

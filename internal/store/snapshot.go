@@ -10,9 +10,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -39,6 +36,10 @@ func (s *Store) OpenSnapshot() (consensus.Snapshot, error) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	if err := s.writePending(); err != nil {
+		return nil, err
+	}
+	if err := s.writeYoungTasks(s.writer); err != nil {
+		s.stop(err)
 		return nil, err
 	}
 	if err := s.acquire(); err != nil {
@@ -136,13 +137,10 @@ type stagedSnapshot struct {
 
 // stageTable copies rows from reader until the table is full or the stream is complete.
 func (s *Store) stageTable(path string, reader *bufio.Reader) (isComplete bool, err error) {
-	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	table, err := s.createTable(path)
 	if err != nil {
 		return false, err
 	}
-	// Syncing as it goes keeps the last sync from stalling the Raft log on the same disk.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
-	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat()))
 	defer func() { err = errors.Join(err, table.Close()) }()
 	var key, value []byte
 	for byteCount := 0; byteCount < stagedTableBytes; byteCount += len(key) + len(value) {

@@ -86,17 +86,18 @@ type Store struct {
 
 	mutex   sync.Mutex
 	pending []Commit
-	recent  recentTransactions
+	// pendingCount is the number of transactions in pending.
+	pendingCount int
+	recent       recentCommits
 	// stopped is closed when err is set.
 	stopped chan struct{}
 	err     error
 
+	young        youngTasks
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
 	fullTenants  atomic.Pointer[map[string]bool]
-	// isBusy is true if the last flush was due to its size.
-	isBusy atomic.Bool
 	// filter is the writer's, for readers.
 	filter atomic.Pointer[requestFilter]
 	staged atomic.Pointer[stagedSnapshot]
@@ -149,6 +150,7 @@ func openExisting(config Config) (*Store, error) {
 		wakeWriter: make(chan struct{}, 1),
 		writerDone: make(chan struct{}),
 		stopped:    make(chan struct{}),
+		young:      youngTasks{mutex: &sync.RWMutex{}},
 	}
 	s.options = s.makeOptions(lock)
 	if _, err := fs.Stat(fs.PathJoin(config.Directory, corruptionMarker)); err == nil {
@@ -165,8 +167,8 @@ func openExisting(config Config) (*Store, error) {
 }
 
 // makeOptions lets level 0 grow deep, since requestFilter answers most lookups and each
-// compaction rewrites what it overlaps. Files that overlap only their neighbors never reach
-// that depth, although each adds a sublevel, so their number has a limit too (journal/shard-loop.md).
+// compaction rewrites what it overlaps. A flush is one file, so that every file adds to
+// that depth and none is left behind (journal/store-writes.md).
 func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options := &pebble.Options{
 		FS:                          s.config.FS,
@@ -178,6 +180,7 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
 		L0CompactionThreshold:       24,
+		FlushSplitBytes:             1 << 40,
 		L0CompactionFileThreshold:   36,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               4 * memTableBytes,
@@ -188,8 +191,11 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
 		},
 	}
-	options.Experimental.SpanPolicyFunc = s.findSpanEnd
-	options.TargetFileSizes[0] = 8 << 20
+	// Without a WAL, an ingestion that is queued behind a memtable would not be durable.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A tail then reaches the last level although a file there has keys on both sides of it.
+	options.Experimental.IngestSplit = func() bool { return true }
+	options.TargetFileSizes[0], options.TargetFileSizes[1] = 1<<30, 16<<20
 	for level := range options.Levels {
 		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
 		options.Levels[level].BlockSize = 16 << 10
@@ -198,16 +204,6 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.EnsureDefaults()
 	return options
-}
-
-// findSpanEnd makes a busy store end each file with its table. A file of an ascending table, such as the
-// feed, then overlaps no other, and compaction moves it without rewriting. Such files are never merged,
-// so a store with small flushes must not have them.
-func (s *Store) findSpanEnd(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
-	if s.isBusy.Load() && len(startKey) > 0 {
-		endKey = []byte{startKey[0] + 1}
-	}
-	return pebble.SpanPolicy{}, endKey, nil
 }
 
 // Stopped is closed when the store has failed or was closed; Err says which.

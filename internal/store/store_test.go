@@ -213,7 +213,7 @@ func TestExpiryRowsAreBounded(t *testing.T) {
 	var table expiryTable
 	var rows rowBuffer
 	for id := range uint64(4 * expiryRowBytes / 20) {
-		table.addTask(&ledgerpb.Task{Id: id, Tenant: "a", RequestId: "x"}, 0)
+		table.addTask(&ledgerpb.Task{Id: id, Tenant: "a", RequestId: "x"}, tableFinishedTasks, 0)
 	}
 	table.addRows(&rows, 1)
 	if len(rows.rows) < 4 || slices.ContainsFunc(rows.rows, func(r row) bool { return len(r.value) > expiryRowBytes+100 }) {
@@ -249,7 +249,7 @@ func TestExpiryDeletesEveryRowOfATaskAndNoOther(t *testing.T) {
 	}
 	f.now += retention
 	f.commit(&ledgerpb.Transaction{})
-	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableFinishedTasks: 0, tableExpiry: 0} {
+	for table, expected := range map[byte]int{tableRequests: 1, tableLiveTasks: 1, tableDecisions: 1, tableShortTasks: 0, tableFinishedTasks: 0, tableExpiry: 0} {
 		if count := f.countRows(table); count != expected {
 			t.Errorf("table %c has %d rows, expected %d", table, count, expected)
 		}

@@ -2,11 +2,11 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -50,31 +50,13 @@ func (p rowPrefilter) mayMatch(row []byte) bool {
 	if len(p.statuses) == 0 {
 		return true
 	}
-	status, found := findStatus(row)
-	return !found || slices.Contains(p.statuses, status)
+	// Nested messages use the same field number, so a byte search would match most rows.
+	status, found := findNumber(row, taskStatusField)
+	return !found || slices.Contains(p.statuses, ledgerpb.Status(status))
 }
 
-// statusFieldNumber is that of ledgerpb.Task.Status. Nested messages use it too, so a byte search would match most rows.
-const statusFieldNumber = 6
-
-// findStatus reads the status of an encoded task, and skips the fields before it.
-func findStatus(row []byte) (status ledgerpb.Status, found bool) {
-	for len(row) > 0 {
-		number, _, fieldBytes := protowire.ConsumeField(row)
-		if fieldBytes < 0 {
-			break
-		}
-		if number == statusFieldNumber {
-			value, _ := protowire.ConsumeVarint(row[protowire.SizeTag(number):])
-			return ledgerpb.Status(value), true
-		}
-		row = row[fieldBytes:]
-	}
-	return 0, false
-}
-
-// scanTasks returns one page of the tasks in tables, in order of task id. A task
-// keeps its id when it finishes, so no listing misses or repeats it. A token is an id.
+// scanTasks returns one page of the young tasks and those in tables, in order of task id. A
+// task keeps its id when it finishes, so no listing misses or repeats it. A token is an id.
 func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	if len(page.Token) != 0 && len(page.Token) != numberBytes {
 		return nil, nil, ErrInvalidPageToken
@@ -84,15 +66,19 @@ func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) 
 		return nil, nil, err
 	}
 	rowCount, byteCount := 0, 0
-	err = s.mergeRows(tables, page.Token, func(key, value []byte) (bool, error) {
+	var startID uint64
+	if len(page.Token) > 0 {
+		startID = parseLastNumber(page.Token)
+	}
+	err = s.mergeRows(tables, startID, func(id uint64, value []byte) (bool, error) {
 		if isPageFull(page, len(tasks), rowCount, byteCount) {
-			nextToken = bytes.Clone(key[1:])
+			nextToken = binary.BigEndian.AppendUint64(nil, id)
 			return false, nil
 		}
 		if rowCount++; !prefilter.mayMatch(value) {
 			return true, nil
 		}
-		task, err := decodeRow[ledgerpb.Task](s)(key, value)
+		task, err := s.decodeTask(id, value)
 		if err == nil && MatchTask(filter, task) {
 			tasks, byteCount = append(tasks, task), byteCount+len(value)
 		}
@@ -101,12 +87,13 @@ func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) 
 	return tasks, nextToken, err
 }
 
-// mergeRows visits, until visit returns false, the rows of tables in one snapshot,
-// in order of the key after its table, from start on.
-func (s *Store) mergeRows(tables, start []byte, visit func(key, value []byte) (bool, error)) error {
-	return s.readSnapshot(listTableBounds(tables, start), func(iterators []*pebble.Iterator) error {
-		for _, iterator := range iterators {
-			iterator.First()
+// mergeRows visits, until visit returns false, the rows of tables in one snapshot and
+// then the young tasks, in order of id, from startID on.
+func (s *Store) mergeRows(tables []byte, startID uint64, visit func(id uint64, value []byte) (bool, error)) error {
+	young := s.young.getView()
+	return s.readSnapshot(listTableBounds(tables, young.floor), func(iterators []*pebble.Iterator) error {
+		for index, iterator := range iterators {
+			iterator.SeekGE(makeNumberKey(tables[index], startID))
 		}
 		for {
 			var lowest *pebble.Iterator
@@ -116,9 +103,9 @@ func (s *Store) mergeRows(tables, start []byte, visit func(key, value []byte) (b
 				}
 			}
 			if lowest == nil {
-				return nil
+				return young.scanRecords(startID, visit)
 			}
-			if isContinuing, err := visit(lowest.Key(), lowest.Value()); !isContinuing || err != nil {
+			if isContinuing, err := visit(parseLastNumber(lowest.Key()), lowest.Value()); !isContinuing || err != nil {
 				return err
 			}
 			lowest.Next()
@@ -126,10 +113,10 @@ func (s *Store) mergeRows(tables, start []byte, visit func(key, value []byte) (b
 	})
 }
 
-// listTableBounds returns the bounds of each of tables, from the key start within it on.
-func listTableBounds(tables, start []byte) (bounds []*pebble.IterOptions) {
+// listTableBounds returns the bounds of the rows up to lastID in each of tables.
+func listTableBounds(tables []byte, lastID uint64) (bounds []*pebble.IterOptions) {
 	for _, table := range tables {
-		bounds = append(bounds, &pebble.IterOptions{LowerBound: slices.Concat([]byte{table}, start), UpperBound: makeUpperBound([]byte{table})})
+		bounds = append(bounds, &pebble.IterOptions{LowerBound: makeNumberKey(table), UpperBound: makeNumberKey(table, lastID+1)})
 	}
 	return bounds
 }

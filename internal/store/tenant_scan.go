@@ -19,6 +19,7 @@ type tenantScan struct {
 	store     *Store
 	filter    *storepb.TaskFilter
 	prefilter rowPrefilter
+	young     youngTasks
 	tables    []byte
 	// rows has an iterator for each of tables.
 	rows []*pebble.Iterator
@@ -31,7 +32,7 @@ type indexEntry struct {
 	mayMatch bool
 }
 
-// scanTenant returns one page of the tasks of filter.Tenant that are in tables. A token is a key of the request index.
+// scanTenant returns one page of the tasks of filter.Tenant that are young or in tables. A token is a key of the request index.
 func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	prefix := makeNameKey(tableRequests, filter.Tenant, filter.RequestIdPrefix)
 	// Without its terminator, a name is a prefix of the names that extend it.
@@ -45,8 +46,9 @@ func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page)
 	if err != nil {
 		return nil, nil, err
 	}
-	err = s.readSnapshot(append(listTableBounds(tables, nil), &pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}), func(iterators []*pebble.Iterator) (err error) {
-		scan := &tenantScan{s, filter, prefilter, tables, iterators[:len(tables)]}
+	young := s.young.getView()
+	err = s.readSnapshot(append(listTableBounds(tables, young.floor), &pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}), func(iterators []*pebble.Iterator) (err error) {
+		scan := &tenantScan{s, filter, prefilter, young, tables, iterators[:len(tables)]}
 		tasks, nextToken, err = scan.readPage(iterators[len(tables)], page)
 		return err
 	})
@@ -75,12 +77,12 @@ func (t *tenantScan) readPage(index *pebble.Iterator, page Page) (tasks []*ledge
 			if row == nil {
 				return nil, nil, err
 			}
-			task, err := decodeRow[ledgerpb.Task](t.store)(row.Key(), row.Value())
+			task, err := t.store.decodeTask(entry.taskID, row)
 			if err != nil {
 				return nil, nil, err
 			}
 			if MatchTask(t.filter, task) {
-				tasks, byteCount = append(tasks, task), byteCount+len(row.Value())
+				tasks, byteCount = append(tasks, task), byteCount+len(row)
 			}
 		}
 	}
@@ -98,16 +100,19 @@ func (t *tenantScan) readChunk(index *pebble.Iterator, entryCount int) ([]*index
 		if err != nil {
 			return nil, err
 		}
-		entry.mayMatch = row != nil && t.prefilter.mayMatch(row.Value())
+		entry.mayMatch = row != nil && t.prefilter.mayMatch(row)
 	}
 	return chunk, nil
 }
 
-// seekRow returns the iterator that is at the task's row, or nil.
-func (t *tenantScan) seekRow(taskID uint64) (*pebble.Iterator, error) {
+// seekRow returns the encoded task, which is valid until the next call, or nil.
+func (t *tenantScan) seekRow(taskID uint64) ([]byte, error) {
+	if taskID > t.young.floor {
+		return t.young.findRecord(taskID), nil
+	}
 	for position, rows := range t.rows {
 		if key := makeNumberKey(t.tables[position], taskID); rows.SeekGE(key) && bytes.Equal(rows.Key(), key) {
-			return rows, nil
+			return rows.ValueAndErr()
 		}
 		// The next seek would clear the error.
 		if err := rows.Error(); err != nil {

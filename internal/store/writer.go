@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,18 +16,21 @@ const (
 	// Commits accumulate for writeInterval, or up to writeTransactions, unless a
 	// read waits for them. A larger write sorts better and repeats fewer rows.
 	writeInterval     = 200 * time.Millisecond
-	writeTransactions = 16384
-	// A flush after flushInterval or flushBytes bounds the replay after a crash.
+	writeTransactions = 32768
+	// A flush after flushInterval or flushLogBytes bounds the replay after a crash.
 	flushInterval = 15 * time.Second
+	flushLogBytes = 96 << 20
 	flushBytes    = memTableBytes * 2 / 3
 )
 
 // writer turns commits into Pebble batches. Store.writerMutex guards it.
 type writer struct {
-	db           *pebble.DB
-	feedBytes    int64
-	rows         rowBuffer
-	prefetchSink prefetch.Sink
+	db                          *pebble.DB
+	feedBytes                   int64
+	rows                        rowBuffer
+	young                       *youngTasks
+	feed, liveTasks, shortTasks tableTail
+	prefetchSink                prefetch.Sink
 
 	progress *storepb.Progress
 	policy   *ledgerpb.Policy
@@ -38,8 +42,8 @@ type writer struct {
 	filter, nextFilter *requestFilter
 	isRebuildingFilter bool
 
-	unflushedBytes int
-	lastFlushTime  time.Time
+	unflushedBytes, unflushedLogBytes int
+	lastFlushTime                     time.Time
 	// flushDone is nil unless the flush that covers flushIndex is in progress.
 	flushDone  <-chan struct{}
 	flushIndex uint64
@@ -49,16 +53,17 @@ type writer struct {
 func (s *Store) Append(commit Commit) {
 	s.mutex.Lock()
 	s.pending = append(s.pending, commit)
-	for _, change := range commit.Changes {
-		s.recent.add(change.Transaction)
+	if len(commit.Changes) > 0 {
+		s.recent.add(commit.Changes)
 	}
-	sequence := s.recent.last
+	s.pendingCount += len(commit.Changes)
+	sequence, isWriteDue := s.recent.last, s.pendingCount >= writeTransactions
 	s.mutex.Unlock()
 	if len(commit.Changes) == 0 {
 		return
 	}
 	s.appended.set(sequence)
-	if sequence-s.WrittenSequence() >= writeTransactions {
+	if isWriteDue {
 		s.requestWrite()
 	}
 }
@@ -121,7 +126,8 @@ func (s *Store) writeAndFlush() error {
 		s.finishFlush()
 	default:
 	}
-	isDue := w.unflushedBytes >= flushBytes || w.unflushedBytes > 0 && time.Since(w.lastFlushTime) >= flushInterval
+	isDue := w.unflushedBytes >= flushBytes || w.unflushedLogBytes >= flushLogBytes ||
+		w.unflushedBytes > 0 && time.Since(w.lastFlushTime) >= flushInterval
 	if isDue && w.flushDone == nil {
 		return s.startFlush()
 	}
@@ -130,8 +136,7 @@ func (s *Store) writeAndFlush() error {
 
 func (s *Store) startFlush() (err error) {
 	w := s.writer
-	s.isBusy.Store(w.unflushedBytes >= flushBytes)
-	w.flushIndex, w.unflushedBytes, w.lastFlushTime = w.progress.Index, 0, time.Now()
+	w.flushIndex, w.unflushedBytes, w.unflushedLogBytes, w.lastFlushTime = w.progress.Index, 0, 0, time.Now()
 	w.flushDone, err = s.db.AsyncFlush()
 	return err
 }
@@ -144,24 +149,32 @@ func (s *Store) finishFlush() {
 func (s *Store) writePending() error {
 	s.mutex.Lock()
 	commits, err := s.pending, s.err
-	s.pending = nil
+	s.pending, s.pendingCount = nil, 0
 	s.mutex.Unlock()
 	if err != nil || len(commits) == 0 {
 		return err
 	}
-	if err := s.writer.write(commits); err != nil {
+	if err := s.write(s.writer, commits, s.writer.selectYoungFloor(commits)); err != nil {
 		err = fmt.Errorf("write entries up to index=%d: %w", commits[len(commits)-1].Position.Index, err)
 		s.stop(err)
 		return err
 	}
 	s.fullTenants.Store(new(s.writer.history.fullTenants))
 	s.written.set(s.writer.progress.Sequence)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recent.trim(s.writer.progress.Sequence)
 	return nil
 }
 
 // resetWriter adopts the durable content of the database.
 func (s *Store) resetWriter() error {
-	w := &writer{db: s.db, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now()}
+	w := &writer{
+		db: s.db, young: &s.young, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(),
+		feed:       tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
+		liveTasks:  tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
+		shortTasks: tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
+	}
 	var err error
 	if w.progress, err = s.readProgress(); err != nil {
 		return err
@@ -174,10 +187,13 @@ func (s *Store) resetWriter() error {
 	}
 	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	s.fullTenants.Store(new(w.history.fullTenants))
+	if err := s.recoverYoungTasks(w); err != nil {
+		return err
+	}
 	s.writer = w
 	s.mutex.Lock()
-	s.pending = nil
-	s.recent = newRecentTransactions(w.progress.Sequence)
+	s.pending, s.pendingCount = nil, 0
+	s.recent = recentCommits{floor: w.progress.Sequence, last: w.progress.Sequence}
 	s.mutex.Unlock()
 	s.durableIndex.Store(w.progress.Index)
 	s.written.set(w.progress.Sequence)
@@ -185,18 +201,46 @@ func (s *Store) resetWriter() error {
 	return nil
 }
 
-// write applies commits to Pebble in one batch.
-func (w *writer) write(commits []Commit) error {
+// selectYoungFloor returns the floor for a write of commits. A task must have
+// its row before the feed loses its record, and before it expires.
+func (w *writer) selectYoungFloor(commits []Commit) uint64 {
+	now := w.progress.Time
+	for _, commit := range commits {
+		if count := len(commit.Changes); count > 0 {
+			now = commit.Changes[count-1].Transaction.Time
+		}
+	}
+	return w.young.selectFloor(w.getNextFeedFloor(), now-min(maxYoungAge, getRetention(w.policy)))
+}
+
+// write gives rows to the young tasks up to youngFloor, and then applies commits, in one batch.
+func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
+	w.progress.YoungFloor = youngFloor
+	young, oldRetention := s.young.getView(), getRetention(w.policy)
+	var staging sync.WaitGroup
+	staging.Go(func() {
+		young.addRows(youngFloor, &w.liveTasks, &w.shortTasks)
+		s.stageTail(&w.liveTasks)
+		s.stageTail(&w.shortTasks)
+	})
+	w.addToFeed(commits)
+	staging.Go(func() { s.stageTail(&w.feed) })
+	for _, commit := range commits {
+		w.addCommit(commit)
+	}
+	staging.Wait()
 	// Pebble would otherwise discard a large buffer, and grow the next one step by step.
 	batch := w.db.NewBatch(pebble.WithMaxRetainedSizeBytes(flushBytes))
 	defer batch.Close()
-	for _, commit := range commits {
-		w.addCommit(commit)
+	if err := moveTails(w.db, batch, &w.liveTasks, &w.shortTasks, &w.feed); err != nil {
+		return err
 	}
 	if err := w.trimFeed(batch); err != nil {
 		return err
 	}
-	if err := w.expiry.deleteExpired(w.db, &w.rows, w.progress.Time-getRetention(w.policy)); err != nil {
+	// A shorter retention applies from the next write on, whose youngFloor allows for it.
+	expiryTime := w.progress.Time - max(oldRetention, getRetention(w.policy))
+	if err := w.expiry.deleteExpired(w.db, &w.rows, expiryTime); err != nil {
 		return err
 	}
 	w.expiry.addRows(&w.rows, w.progress.Sequence)
@@ -207,5 +251,9 @@ func (w *writer) write(commits []Commit) error {
 		return err
 	}
 	w.unflushedBytes += batch.Len()
-	return batch.Commit(pebble.NoSync)
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	w.young.raiseFloor(youngFloor)
+	return nil
 }

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+	"sync"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
+)
+
+// Once the oldest young task is maxYoungAge milliseconds old, or maxYoungBytes
+// of batches have followed it, the tasks of the oldest agingBytes get their rows.
+const (
+	maxYoungAge   = 8000
+	maxYoungBytes = 192 << 20
+	agingBytes    = 32 << 20
+)
+
+// youngTasks holds the last record of each task whose id exceeds floor. These
+// tasks have no row in the tables of tasks. Each gets one when it ceases to be
+// young, so a short task is written once, in order of id, and never compacted.
+//
+// Their records are durable in the change feed, from which Open recovers them.
+//
+// A copy of the struct is a view that keeps its tasks, although they may get rows meanwhile.
+type youngTasks struct {
+	// mutex guards the writer's copy and the elements of each segment's records.
+	mutex        *sync.RWMutex
+	floor        uint64
+	segments     []youngSegment
+	byteCount    int
+	prefetchSink prefetch.Sink
+}
+
+// youngSegment holds the tasks that one batch created.
+type youngSegment struct {
+	lastID uint64
+	// records has an element for each transaction, since a task's id is the sequence
+	// that created it. An element is nil or a part of this batch or of a later one.
+	records [][]byte
+	// time is that of the first transaction.
+	time      int64
+	byteCount int
+}
+
+func (s *youngSegment) getFirstID() uint64 { return s.lastID + 1 - uint64(len(s.records)) }
+
+func (y *youngTasks) getView() youngTasks {
+	y.mutex.RLock()
+	defer y.mutex.RUnlock()
+	return *y
+}
+
+// getSequence returns the sequence of the last transaction that y reflects.
+func (y *youngTasks) getSequence() uint64 {
+	y.mutex.RLock()
+	defer y.mutex.RUnlock()
+	if len(y.segments) == 0 {
+		return y.floor
+	}
+	return y.segments[len(y.segments)-1].lastID
+}
+
+// findSegment returns the index of the first segment whose lastID is at least id.
+func (y *youngTasks) findSegment(id uint64) int {
+	return sort.Search(len(y.segments), func(index int) bool { return y.segments[index].lastID >= id })
+}
+
+// locateRecord returns the element for id, or nil if no segment has one.
+func (y *youngTasks) locateRecord(id uint64) *[]byte {
+	index := y.findSegment(id)
+	if index == len(y.segments) || id < y.segments[index].getFirstID() {
+		return nil
+	}
+	return &y.segments[index].records[id-y.segments[index].getFirstID()]
+}
+
+// findRecord returns the encoded task with the given id, or nil.
+func (y *youngTasks) findRecord(id uint64) []byte {
+	y.mutex.RLock()
+	defer y.mutex.RUnlock()
+	if record := y.locateRecord(id); record != nil {
+		return *record
+	}
+	return nil
+}
+
+// scanRecords visits, until visit returns false, the tasks of a view from startID on.
+func (y *youngTasks) scanRecords(startID uint64, visit func(id uint64, record []byte) (bool, error)) error {
+	for _, segment := range y.segments[y.findSegment(startID):] {
+		for id := max(startID, segment.getFirstID()); id <= segment.lastID; id++ {
+			y.mutex.RLock()
+			record := segment.records[id-segment.getFirstID()]
+			y.mutex.RUnlock()
+			if record == nil {
+				continue
+			}
+			if isContinuing, err := visit(id, record); !isContinuing || err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// addBatch applies an encoded storepb.Batch that ends with lastSequence, and keeps
+// references to it. It leaves the records up to floor as they are, since addRows may be reading them.
+func (y *youngTasks) addBatch(batch []byte, lastSequence, floor uint64, startTime int64) {
+	transactionCount := 0
+	for scanner := (ledger.FieldScanner{Data: batch, Number: batchTransactionsField}); scanner.ScanNext() != nil; {
+		transactionCount++
+	}
+	segment := youngSegment{lastSequence, make([][]byte, transactionCount), startTime, len(batch)}
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	y.segments, y.byteCount = append(y.segments, segment), y.byteCount+len(batch)
+	transactions := ledger.FieldScanner{Data: batch, Number: batchTransactionsField}
+	for index := range transactionCount {
+		tasks := ledger.FieldScanner{Data: transactions.ScanNext(), Number: transactionTasksField}
+		for record := tasks.ScanNext(); record != nil; record = tasks.ScanNext() {
+			if id, _ := findNumber(record, taskIDField); id == segment.getFirstID()+uint64(index) {
+				segment.records[index] = record
+			} else if id > floor {
+				*y.locateRecord(id) = record
+			}
+		}
+	}
+}
+
+// selectFloor returns the next floor. It is at least minFloor, and covers every task that was created by limitTime.
+func (y *youngTasks) selectFloor(minFloor uint64, limitTime int64) uint64 {
+	floor, agedBytes := y.floor, 0
+	for _, segment := range y.segments {
+		isDue := segment.time <= limitTime || floor < minFloor || y.byteCount-agedBytes > maxYoungBytes
+		if !isDue && (agedBytes == 0 || agedBytes >= agingBytes) {
+			break
+		}
+		floor, agedBytes = segment.lastID, agedBytes+segment.byteCount
+	}
+	return floor
+}
+
+// addRows adds each task with an id of at most floor to one of the tails.
+func (y *youngTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail) {
+	for _, segment := range y.segments[:y.findSegment(floor+1)] {
+		// A task's last record is anywhere in the later batches.
+		for _, record := range segment.records {
+			y.prefetchSink += prefetch.Slice(record)
+		}
+		for index, record := range segment.records {
+			if record == nil {
+				continue
+			}
+			tail := liveTasks
+			if status, _ := findNumber(record, taskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
+				tail = shortTasks
+			}
+			tail.addRow(segment.getFirstID()+uint64(index), record)
+		}
+	}
+}
+
+// raiseFloor forgets the tasks with an id of at most floor.
+func (y *youngTasks) raiseFloor(floor uint64) {
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	count := y.findSegment(floor + 1)
+	if count == 0 {
+		return
+	}
+	for _, segment := range y.segments[:count] {
+		y.byteCount -= segment.byteCount
+	}
+	// Views share the array, so its elements cannot be cleared.
+	y.floor, y.segments = floor, append(make([]youngSegment, 0, len(y.segments)+count), y.segments[count:]...)
+}
+
+func (y *youngTasks) reset(floor uint64) {
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	y.floor, y.segments, y.byteCount = floor, nil, 0
+}
+
+// recoverYoungTasks gives a row to each task that the database has only in its change feed.
+func (s *Store) recoverYoungTasks(w *writer) error {
+	if w.progress.YoungFloor < w.progress.FeedFloor {
+		return fmt.Errorf("%w: young_floor=%d precedes feed_floor=%d", ErrCorrupt, w.progress.YoungFloor, w.progress.FeedFloor)
+	}
+	if err := s.discardTails(w.progress); err != nil {
+		return err
+	}
+	s.young.reset(w.progress.YoungFloor)
+	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, w.progress.YoungFloor+1), func(key, batch []byte) (bool, error) {
+		s.young.addBatch(bytes.Clone(batch), parseLastNumber(key), w.progress.YoungFloor, w.progress.Time)
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	return s.writeYoungTasks(w)
+}
+
+// writeYoungTasks gives every young task its row.
+func (s *Store) writeYoungTasks(w *writer) error {
+	if w.progress.YoungFloor == w.progress.Sequence {
+		return nil
+	}
+	return s.write(w, nil, w.progress.Sequence)
+}
