@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -178,7 +177,7 @@ func (s *shardStream) send(batch []*Submission) {
 // sendRequests halves requests until each message is small enough.
 func (s *shardStream) sendRequests(requests []*umbrav1.SubmitTaskRequest) error {
 	message := &umbrav1.SubmitTasksRequest{Requests: requests, Unordered: true}
-	if half := len(requests) / 2; half > 0 && proto.Size(message) > maxBatchBytes {
+	if half := len(requests) / 2; half > 0 && message.SizeVT() > maxBatchBytes {
 		return errors.Join(s.sendRequests(requests[:half]), s.sendRequests(requests[half:]))
 	}
 	return s.call.Send(message)

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -69,7 +68,7 @@ func splitIntoBatches(requests []*umbrav1.SubmitTaskRequest, indexes []int) iter
 		for len(indexes) > 0 {
 			count := 0
 			for batchBytes := 0; count < min(len(indexes), maxBatchRequests) && batchBytes < maxBatchBytes; count++ {
-				batchBytes += proto.Size(requests[indexes[count]])
+				batchBytes += requests[indexes[count]].SizeVT()
 			}
 			if !yield(indexes[:count]) {
 				return

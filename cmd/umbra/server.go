@@ -2,6 +2,7 @@ package main
 
 import (
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/heap"
 	"github.com/kobalt-orbital/umbra/internal/server"
 )
+
+// heapSampleBytes spaces the samples of the heap profile. The default costs a busy shard's loop 2%.
+const heapSampleBytes = 4 << 20
 
 func newServerCommand() *cobra.Command {
 	var config server.Config
@@ -31,6 +35,7 @@ JSON lines on standard error.`,
 				return err
 			}
 			defer config.Injector.Close()
+			runtime.MemProfileRate = heapSampleBytes
 			go heap.Tune(command.Context())
 			running, err := server.Start(config)
 			if err != nil {

@@ -98,11 +98,13 @@ func (r *run) saveProfiles(ctx context.Context) error {
 		return err
 	}
 	defer pprof.StopCPUProfile()
-	paths := map[string]string{"cpu": fmt.Sprintf("profile?seconds=%.0f", r.ProfileDuration.Seconds()), "heap": "heap"}
 	var group errgroup.Group
 	for index, endpoint := range r.cluster.Config.Endpoints {
-		for kind, path := range paths {
+		for kind, path := range map[string]string{"cpu": fmt.Sprintf("profile?seconds=%.0f", r.ProfileDuration.Seconds()), "heap": "heap"} {
 			group.Go(func() error {
+				if kind == "heap" {
+					wait.Sleep(ctx, r.ProfileDuration)
+				}
 				profile, err := r.callHTTP(ctx, httpClient, http.MethodGet, endpoint+"/debug/pprof/"+path, nil)
 				if err != nil {
 					return err

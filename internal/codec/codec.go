@@ -43,17 +43,34 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{buffer}, nil
 }
 
-// Unmarshal uses generated code only for messages that a server wrote, because
-// that code checks neither that strings are UTF-8 nor how deeply messages nest.
+var (
+	submitTaskSchema  = newSchema((*umbrav1.SubmitTaskRequest)(nil).ProtoReflect().Descriptor())
+	submitTasksSchema = newSchema((*umbrav1.SubmitTasksRequest)(nil).ProtoReflect().Descriptor())
+	sessionSchema     = newSchema((*agentpb.SessionRequest)(nil).ProtoReflect().Descriptor())
+)
+
+// Unmarshal trusts generated code with the messages that a server wrote. That code
+// does not check that strings are UTF-8, so a request must first pass its schema.
 func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	var requestSchema schema
 	switch value.(type) {
 	case *umbrav1.SubmitTaskResponse, *umbrav1.SubmitTasksResponse, *umbrav1.WatchTasksResponse,
 		*agentpb.SessionResponse, *shardpb.ForwardRequest, *shardpb.ForwardResponse:
-		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-		defer buffer.Free()
-		// Generated code merges, and a caller that retries passes the same message again.
-		value.(generatedMessage).Reset()
-		return value.(generatedMessage).UnmarshalVT(buffer.ReadOnlyData())
+	case *umbrav1.SubmitTaskRequest:
+		requestSchema = submitTaskSchema
+	case *umbrav1.SubmitTasksRequest:
+		requestSchema = submitTasksSchema
+	case *agentpb.SessionRequest:
+		requestSchema = sessionSchema
+	default:
+		return c.CodecV2.Unmarshal(data, value)
 	}
-	return c.CodecV2.Unmarshal(data, value)
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	if requestSchema != nil && !requestSchema.isRegular(buffer.ReadOnlyData()) {
+		return c.CodecV2.Unmarshal(mem.BufferSlice{buffer}, value)
+	}
+	// Generated code merges, and a caller that retries passes the same message again.
+	value.(generatedMessage).Reset()
+	return value.(generatedMessage).UnmarshalVT(buffer.ReadOnlyData())
 }

@@ -1,6 +1,8 @@
 package codec
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/encoding"
@@ -98,5 +100,34 @@ func TestUnmarshalReplacesEarlierContent(t *testing.T) {
 	}
 	if err != nil || len(response.Results) != 1 {
 		t.Errorf("response = %v with error %v, expected one result", response, err)
+	}
+}
+
+func TestDamagedRequestsDecodeAsWithReflection(t *testing.T) {
+	spec := &umbrav1.TaskSpec{}
+	for index := range spec.ProtoReflect().Descriptor().Fields().Len() {
+		setField(spec.ProtoReflect(), spec.ProtoReflect().Descriptor().Fields().Get(index))
+	}
+	spec.Duration.Seconds, spec.Deadline.Nanos = 300, 7
+	original, err := (&umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{RequestId: "é", Spec: spec}}, Unordered: true}).MarshalVT()
+	if err != nil {
+		t.Fatal(err)
+	}
+	random, regularCount := rand.New(rand.NewPCG(1, 2)), 0
+	for range 50_000 {
+		data, actual, expected := slices.Clone(original), &umbrav1.SubmitTasksRequest{}, &umbrav1.SubmitTasksRequest{}
+		for range 1 + random.IntN(2) {
+			data[random.IntN(len(data))] = byte(random.Uint32())
+		}
+		err, expectedErr := encoding.GetCodecV2("proto").Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, actual), proto.Unmarshal(data, expected)
+		if (err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected) {
+			t.Fatalf("%x decodes as %v with error %v, expected %v with error %v", data, actual, err, expected, expectedErr)
+		}
+		if submitTasksSchema.isRegular(data) {
+			regularCount++
+		}
+	}
+	if regularCount < 1000 {
+		t.Errorf("the generated code decoded %d requests, expected at least 1000", regularCount)
 	}
 }

@@ -35,26 +35,37 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:        "the ledger was restored, and the job resumes from the last checkpoint that it records",
 }
 
+// decisionBlock allocates the usual messages of a decision at once.
+type decisionBlock struct {
+	decision umbrav1.Decision
+	reason   umbrav1.Reason
+	window   umbrav1.Window
+	timestampCache
+}
+
 // ToAPIDecision converts decision, which may be nil, and writes its reason's message.
 func ToAPIDecision(decision *ledgerpb.Decision) *umbrav1.Decision {
+	return new(decisionBlock).convertDecision(decision)
+}
+
+func (b *decisionBlock) convertDecision(decision *ledgerpb.Decision) *umbrav1.Decision {
 	if decision == nil {
 		return nil
 	}
-	converted := &umbrav1.Decision{
-		Version:   decision.Version,
-		Outcome:   decision.Outcome,
-		DecidedAt: ToTimestamp(decision.DecidedAt),
-		Cell:      decision.Cell,
-		Reason: &umbrav1.Reason{
-			Code:      decision.Reason,
-			Message:   describeReason(decision),
-			Resource:  decision.Resource,
-			Requested: convertQuantity(decision.Resource, decision.Requested),
-			Available: convertQuantity(decision.Resource, decision.Available),
-		},
+	b.reason = umbrav1.Reason{
+		Code:      decision.Reason,
+		Message:   describeReason(decision),
+		Resource:  decision.Resource,
+		Requested: convertQuantity(decision.Resource, decision.Requested),
+		Available: convertQuantity(decision.Resource, decision.Available),
 	}
+	b.decision = umbrav1.Decision{
+		Version: decision.Version, Outcome: decision.Outcome, DecidedAt: b.convertTime(decision.DecidedAt), Cell: decision.Cell, Reason: &b.reason,
+	}
+	converted := &b.decision
 	if decision.WindowStart != 0 || decision.WindowEnd != 0 {
-		converted.Window = &umbrav1.Window{Start: ToTimestamp(decision.WindowStart), End: ToTimestamp(decision.WindowEnd), Reserved: decision.WindowReserved}
+		b.window = umbrav1.Window{Start: b.convertTime(decision.WindowStart), End: b.convertTime(decision.WindowEnd), Reserved: decision.WindowReserved}
+		converted.Window = &b.window
 	}
 	for _, change := range decision.Changes {
 		// Each kind is in milliwatts or milliseconds.

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -11,6 +13,29 @@ import (
 )
 
 const maxFilterRequestIDs = 1000
+
+// taskBlock allocates the usual messages of a task at once.
+type taskBlock struct {
+	task umbrav1.Task
+	decisionBlock
+}
+
+// timestampCache lets equal times share a message. A new task has seven times, with two values.
+type timestampCache struct {
+	times    [2]int64
+	messages [2]timestamppb.Timestamp
+}
+
+// convertTime is ToTimestamp for a result that nobody modifies.
+func (c *timestampCache) convertTime(unixMilliseconds int64) *timestamppb.Timestamp {
+	for index := 0; index < len(c.times) && unixMilliseconds > 0; index++ {
+		if message := &c.messages[index]; c.times[index] == 0 || c.times[index] == unixMilliseconds {
+			c.times[index], message.Seconds, message.Nanos = unixMilliseconds, unixMilliseconds/1000, int32(unixMilliseconds%1000)*1e6
+			return message
+		}
+	}
+	return ToTimestamp(unixMilliseconds)
+}
 
 // ToAPITask returns task as it is at the ledger time now.
 func ToAPITask(task *ledgerpb.Task, now int64) *umbrav1.Task {
@@ -22,18 +47,20 @@ func ToAPITask(task *ledgerpb.Task, now int64) *umbrav1.Task {
 // ToAPITaskWithoutSpec is ToAPITask for a caller that has just sent the spec.
 func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 	now = max(now, task.Decision.GetDecidedAt())
-	converted := &umbrav1.Task{
+	block := &taskBlock{}
+	converted := &block.task
+	*converted = umbrav1.Task{
 		Tenant:             task.Tenant,
 		RequestId:          task.RequestId,
 		State:              ComputeState(task, now),
 		Cell:               task.Cell,
 		Epoch:              task.Epoch,
-		Decision:           ToAPIDecision(task.Decision),
+		Decision:           block.convertDecision(task.Decision),
 		Revision:           task.Revision,
-		SubmittedAt:        ToTimestamp(task.SubmittedAt),
-		StartedAt:          ToTimestamp(task.StartedAt),
-		FinishedAt:         ToTimestamp(task.FinishedAt),
-		Reservation:        ToAPISegments(task.Reservation),
+		SubmittedAt:        block.convertTime(task.SubmittedAt),
+		StartedAt:          block.convertTime(task.StartedAt),
+		FinishedAt:         block.convertTime(task.FinishedAt),
+		Reservation:        block.convertSegments(task.Reservation),
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(task.CheckpointInterval),
 		MoveCount:          task.MoveCount,
@@ -80,10 +107,14 @@ var statusByState = [...]ledgerpb.Status{
 
 // ToAPISegments converts a reservation.
 func ToAPISegments(segments []*ledgerpb.Segment) []*umbrav1.Segment {
+	return new(timestampCache).convertSegments(segments)
+}
+
+func (c *timestampCache) convertSegments(segments []*ledgerpb.Segment) []*umbrav1.Segment {
 	converted := make([]*umbrav1.Segment, len(segments))
 	for index, segment := range segments {
 		converted[index] = &umbrav1.Segment{
-			Start: ToTimestamp(segment.Start), End: ToTimestamp(segment.End),
+			Start: c.convertTime(segment.Start), End: c.convertTime(segment.End),
 			PowerWatts: toWatts(segment.Power), HeatWatts: toWatts(segment.Heat),
 		}
 	}

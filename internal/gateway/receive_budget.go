@@ -9,6 +9,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/workers"
 )
 
 // ReceiveBudgetBytes is what the calls that share a ReceiveBudget may hold together.
@@ -106,7 +108,7 @@ func (m *CallMeter) receiveWithinBudget(receive func(any) error, message any) er
 	if err := m.checkBudget(func() { outcomes <- errOverBudget }); err != nil {
 		return err
 	}
-	go func() { outcomes <- receive(message) }()
+	workers.Go(func() { outcomes <- receive(message) })
 	return <-outcomes
 }
 

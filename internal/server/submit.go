@@ -14,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/convert"
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/workers"
 )
 
 const (
@@ -135,7 +136,9 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 			answer = queueAnswer()
 		}
 		s.callsInFlight.Add(1)
-		batches.Go(func() {
+		batches.Add(1)
+		workers.Go(func() {
+			defer batches.Done()
 			defer s.callsInFlight.Add(-1)
 			if answer != nil {
 				defer s.gate.release(getCaller(ctx), len(batch.Requests))
@@ -320,8 +323,13 @@ func (s *Server) executeAtDestination(ctx context.Context, current *view, batch 
 		}
 	}
 	commands := make([]*ledgerpb.Command, len(batch))
+	messages := make([]struct {
+		command ledgerpb.Command
+		kind    ledgerpb.Command_Submit
+	}, len(batch))
 	for index, entry := range batch {
-		commands[index] = &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: entry.submit}}
+		message := &messages[index]
+		commands[index], message.command.Kind, message.kind.Submit = &message.command, &message.kind, entry.submit
 	}
 	return s.executeBatch(ctx, destination.Current, commands)
 }
