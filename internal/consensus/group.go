@@ -108,7 +108,7 @@ func (g *Group) update(change func(*Node)) {
 	if g.node.HasWrite() {
 		signal(g.writeReady)
 	}
-	for _, message := range g.node.TakeMessages() {
+	for _, message := range g.node.takeUnloadedMessages() {
 		g.host.sendMessage(message)
 	}
 	if g.node.HasEvents() {

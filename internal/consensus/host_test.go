@@ -95,6 +95,29 @@ func TestReplicaRejoinsAfterDiskDamage(t *testing.T) {
 	}
 }
 
+func TestFollowerCatchesUpOnEvictedEntries(t *testing.T) {
+	for _, isLeaderLogDamaged := range []bool{false, true} {
+		cluster := newTestCluster(t, Limits{SegmentBytes: 256, CachedBytes: 1}, "a", "b", "c")
+		cluster.checkValues(nil)
+		victim := cluster.waitForFollower()
+		victim.stop()
+		expected := cluster.commitValues("value", 50)
+		leader, _ := cluster.waitForLeader()
+		if isLeaderLogDamaged {
+			segments, err := filepath.Glob(filepath.Join(leader.directory, logDirectoryName, "*.wal"))
+			requireNoError(t, errors.Join(err, os.Truncate(segments[len(segments)/2], 0)))
+		}
+		leader.group.update((*Node).Tick)
+
+		victim = cluster.restartServer(victim)
+
+		cluster.checkValues(expected)
+		if hasSnapshot := victim.group.Status().FirstIndex > 2; hasSnapshot != isLeaderLogDamaged {
+			t.Errorf("hasSnapshot = %v, expected %v", hasSnapshot, isLeaderLogDamaged)
+		}
+	}
+}
+
 func TestWipedFollowerRejoinsWithoutElection(t *testing.T) {
 	cluster := newTestCluster(t, Limits{}, "a", "b", "c")
 	expected := cluster.commitValues("before", 3)

@@ -13,10 +13,15 @@ type Message struct {
 	Header   *consensuspb.Header
 	// Raft is nil if Header has a body.
 	Raft *raftpb.Message
+	// stored, if not nil, precedes the entries of Raft.
+	stored *storedEntries
 }
 
 // TakeMessages returns the messages to send.
-func (n *Node) TakeMessages() []Message {
+func (n *Node) TakeMessages() []Message { return loadStoredEntries(n.takeUnloadedMessages()) }
+
+// takeUnloadedMessages leaves the reading of stored entries to appendMessage.
+func (n *Node) takeUnloadedMessages() []Message {
 	messages := n.messages
 	n.messages = nil
 	return messages
@@ -33,8 +38,8 @@ func (n *Node) newHeader() *consensuspb.Header {
 }
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
-	to := n.peers.getName(message.GetTo())
-	n.messages = append(n.messages, Message{From: n.name, To: to, Header: n.newHeader(), Raft: message})
+	to, stored := n.peers.getName(message.GetTo()), n.storage.removePlaceholders(message)
+	n.messages = append(n.messages, Message{From: n.name, To: to, Header: n.newHeader(), Raft: message, stored: stored})
 }
 
 // broadcast sends header to every other member.

@@ -211,8 +211,9 @@ func (n *Node) Tick() {
 	} else {
 		n.tickElection()
 	}
-	n.trimLog()
+	// No placeholder may remain in Raft when its entry is compacted.
 	n.advance()
+	n.trimLog()
 }
 
 // Propose appends data to the log if this replica is the ready leader of term. The

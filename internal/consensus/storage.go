@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
@@ -18,8 +18,8 @@ import (
 //
 // An entry stays in memory until TakeEvents has returned it and newer entries have
 // pushed it out of the cache. After that only a lagging follower needs it, and it
-// is read back from the write-ahead log. Raft would ask for that follower's whole
-// window at once, and commit nothing meanwhile, so each tick has a budget for it.
+// is read back from the write-ahead log. Raft would ask for that follower's whole window at
+// once, ahead of the other followers' entries on the network, so each tick has a budget for it.
 type logStorage struct {
 	log    *wal.Log
 	logger *slog.Logger
@@ -37,6 +37,8 @@ type logStorage struct {
 	durableIndex uint64
 	// readBackBytes have been read back since the last tick.
 	readBackBytes int64
+	// unreadableIndex ends the latest range of entries that could not be read back.
+	unreadableIndex atomic.Uint64
 	// reportsCompacted makes Term fail for every index; see replaceLostLog.
 	reportsCompacted bool
 }
@@ -51,6 +53,7 @@ type slot struct {
 
 func (s *logStorage) reset(base *consensuspb.Base) {
 	s.base = getBasePosition(base)
+	s.unreadableIndex.Store(0)
 	s.slots, s.baseBytes, s.evicted = nil, 0, base.GetIndex()
 	s.memberships = []*consensuspb.Membership{base.GetMembership()}
 }
@@ -158,33 +161,11 @@ func (s *logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error
 	}
 	limit := s.getBytesThrough(low-1) + int64(min(maxBytes, math.MaxInt64/2))
 	if low <= s.evicted {
-		return s.readBack(low, high, limit)
+		return s.makePlaceholders(low, high, limit)
 	}
 	var entries []*raftpb.Entry
 	for index := low; index < high && (index == low || s.getBytesThrough(index) <= limit); index++ {
 		entries = append(entries, s.getSlot(index).cached)
-	}
-	return entries, nil
-}
-
-// readBack reads entries of one segment from low on, up to the cumulative size limit.
-func (s *logStorage) readBack(low, high uint64, limit int64) (entries []*raftpb.Entry, err error) {
-	if s.readBackBytes >= maxReadBackBytesPerTick {
-		return nil, nil
-	}
-	limit = min(limit, s.getBytesThrough(low-1)+maxReadBackBytesPerTick-s.readBackBytes)
-	locations := []wal.Location{s.getSlot(low).location}
-	for index := low + 1; index < high && s.getBytesThrough(index) <= limit && s.getSlot(index).location.Segment == locations[0].Segment; index++ {
-		locations = append(locations, s.getSlot(index).location)
-	}
-	if err := s.log.ReadRecords(locations, func(_ uint8, payload []byte, location wal.Location) error {
-		s.readBackBytes += int64(location.Length)
-		entries = append(entries, &raftpb.Entry{})
-		return proto.Unmarshal(payload, entries[len(entries)-1])
-	}); err != nil {
-		// Raft answers ErrCompacted by sending a snapshot, which bypasses the damage.
-		s.logger.Error("cannot read back log entries", "first_index", low, "error", err)
-		return nil, raft.ErrCompacted
 	}
 	return entries, nil
 }

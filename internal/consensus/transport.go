@@ -127,14 +127,16 @@ func (l *link) serveConnection(conn net.Conn) {
 }
 
 // writeMessages sends whatever has queued up in one write, until conn fails.
-func (l *link) writeMessages(ctx context.Context, conn net.Conn) (err error) {
+func (l *link) writeMessages(ctx context.Context, conn net.Conn) error {
 	var buffer []byte
 	for {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case message := <-l.queue:
-			if buffer, err = appendMessage(buffer, message); err != nil {
+			if extended, err := appendMessage(buffer, message); err == nil {
+				buffer = extended
+			} else if !errors.Is(err, errUnreadable) {
 				return err
 			}
 		}

@@ -40,7 +40,7 @@ func appendMessage(buffer []byte, message Message) ([]byte, error) {
 		return nil, err
 	}
 	headerEnd := len(buffer)
-	if buffer, err = (proto.MarshalOptions{}).MarshalAppend(buffer, message.Raft); err != nil {
+	if buffer, err = message.appendRaft(buffer); err != nil {
 		return nil, err
 	}
 	binary.LittleEndian.PutUint32(buffer[start:], uint32(headerEnd-start-8))

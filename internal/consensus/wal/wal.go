@@ -11,6 +11,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -33,6 +35,8 @@ const (
 
 var zeros [zeroWriteBytes]byte
 
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // Record is one item to append. Its owner defines the types.
 type Record struct {
 	Type    uint8
@@ -47,7 +51,7 @@ type Location struct {
 }
 
 // Log is an open write-ahead log. Append, RemoveSegmentsBefore and ReadRecords may
-// run concurrently with each other, but not with themselves or with Close.
+// run concurrently with each other. Only ReadRecords may overlap itself or Close.
 type Log struct {
 	fs           vfs.FS
 	directory    string
@@ -144,7 +148,10 @@ func (l *Log) ReadRecords(locations []Location, visit Visitor) error {
 		return err
 	}
 	defer file.Close()
-	data := make([]byte, last.Offset+int64(last.Length)-first.Offset)
+	buffer, byteCount := readBuffers.Get().(*[]byte), int(last.Offset-first.Offset)+last.Length
+	defer readBuffers.Put(buffer)
+	*buffer = slices.Grow(*buffer, byteCount)
+	data := (*buffer)[:byteCount]
 	if count, err := file.ReadAt(data, first.Offset); count < len(data) {
 		return fmt.Errorf("read records from %+v to %+v: %w", first, last, err)
 	}
