@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -28,5 +29,19 @@ func TestChainOfOverlappingFlushesIsCompacted(t *testing.T) {
 		if sublevelCount := f.db.Metrics().Levels[0].Sublevels; sublevelCount > maxSublevels {
 			t.Fatalf("level 0 has %d sublevels after %d flushes, expected at most %d", sublevelCount, flushIndex+1, maxSublevels)
 		}
+	}
+}
+
+func TestDiscardedFeedLeavesTheFilesAfterAFlush(t *testing.T) {
+	f := openFixture(t, Config{FeedBytes: feedSegments})
+	for index := range 2 * feedSegments {
+		f.putTask("a", fmt.Sprint(index), succeeded)
+		if err := f.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	end := makeNumberKey(tableFeed, must(f.readProgress()).FeedFloor)
+	if byteCount := must(f.db.EstimateDiskUsage(makeNumberKey(tableFeed), end)); f.countRows(tableFeed) != feedSegments-1 || byteCount != 0 {
+		t.Errorf("the feed has %d rows and %d discarded bytes in files, expected %d and 0", f.countRows(tableFeed), byteCount, feedSegments-1)
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,6 +73,10 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	errExpired := fmt.Errorf("transaction %d was discarded: %w", after+1, ErrCursorExpired)
+	if progress, err := s.readProgress(); err != nil || after < progress.FeedFloor {
+		return nil, cmp.Or(err, errExpired)
+	}
 	byteCount := 0
 	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, after+1), func(key, value []byte) (bool, error) {
 		batch := &storepb.Batch{}
@@ -87,7 +92,7 @@ func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transac
 		return byteCount < feedReadBytes, nil
 	})
 	if err == nil && (len(transactions) == 0 || transactions[0].Sequence != after+1) {
-		return nil, fmt.Errorf("transaction %d was discarded: %w", after+1, ErrCursorExpired)
+		return nil, errExpired
 	}
 	return transactions, err
 }
@@ -122,19 +127,26 @@ func (w *writer) getNextFeedFloor() uint64 {
 	return 0
 }
 
-// trimFeed closes a full segment, and discards the oldest one. A segment ends
+// trimFeed closes a full segment, and raises the floor past the oldest one. A segment ends
 // with a write, so the discarded rows are those of earlier writes.
-func (w *writer) trimFeed(batch *pebble.Batch) error {
+func (w *writer) trimFeed() {
 	progress := w.progress
 	if progress.FeedSegmentBytes < w.feedBytes/feedSegments {
-		return nil
+		return
 	}
 	progress.FeedSegmentEnds = append(progress.FeedSegmentEnds, progress.Sequence)
 	progress.FeedSegmentBytes = 0
-	if len(progress.FeedSegmentEnds) < feedSegments {
+	if len(progress.FeedSegmentEnds) >= feedSegments {
+		progress.FeedFloor, progress.FeedSegmentEnds = progress.FeedSegmentEnds[0], progress.FeedSegmentEnds[1:]
+	}
+}
+
+// exciseFeed removes the rows up to floor, which must be durable because the removal is.
+// A range tombstone would free their files only once compactions had carried it to them.
+func (w *writer) exciseFeed(floor uint64) error {
+	if floor == w.excisedFeedFloor {
 		return nil
 	}
-	start := makeNumberKey(tableFeed, progress.FeedFloor+1)
-	progress.FeedFloor, progress.FeedSegmentEnds = progress.FeedSegmentEnds[0], progress.FeedSegmentEnds[1:]
-	return batch.DeleteRange(start, makeNumberKey(tableFeed, progress.FeedFloor+1), nil)
+	w.excisedFeedFloor = floor
+	return w.db.Excise(context.Background(), pebble.KeyRange{Start: makeNumberKey(tableFeed), End: makeNumberKey(tableFeed, floor+1)})
 }

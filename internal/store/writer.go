@@ -44,9 +44,10 @@ type writer struct {
 
 	unflushedBytes, unflushedLogBytes int
 	lastFlushTime                     time.Time
-	// flushDone is nil unless the flush that covers flushIndex is in progress.
-	flushDone  <-chan struct{}
-	flushIndex uint64
+	// flushDone is nil unless the flush that covers flushIndex and flushFeedFloor is in progress.
+	flushDone                  <-chan struct{}
+	flushIndex, flushFeedFloor uint64
+	excisedFeedFloor           uint64
 }
 
 // Append queues a commit for writing, and adds it to the change feed. It does not block.
@@ -80,8 +81,7 @@ func (s *Store) Flush() error {
 	}
 	select {
 	case <-s.writer.flushDone:
-		s.finishFlush()
-		return nil
+		return s.finishFlush()
 	case <-s.stopped:
 		return s.Err()
 	}
@@ -123,7 +123,9 @@ func (s *Store) writeAndFlush() error {
 	w := s.writer
 	select {
 	case <-w.flushDone:
-		s.finishFlush()
+		if err := s.finishFlush(); err != nil {
+			return err
+		}
 	default:
 	}
 	isDue := w.unflushedBytes >= flushBytes || w.unflushedLogBytes >= flushLogBytes ||
@@ -137,13 +139,15 @@ func (s *Store) writeAndFlush() error {
 func (s *Store) startFlush() (err error) {
 	w := s.writer
 	w.flushIndex, w.unflushedBytes, w.unflushedLogBytes, w.lastFlushTime = w.progress.Index, 0, 0, time.Now()
+	w.flushFeedFloor = w.progress.FeedFloor
 	w.flushDone, err = s.db.AsyncFlush()
 	return err
 }
 
-func (s *Store) finishFlush() {
+func (s *Store) finishFlush() error {
 	s.writer.flushDone = nil
 	s.durableIndex.Store(s.writer.flushIndex)
+	return s.writer.exciseFeed(s.writer.flushFeedFloor)
 }
 
 func (s *Store) writePending() error {
@@ -235,9 +239,7 @@ func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
 	if err := moveTails(w.db, batch, &w.liveTasks, &w.shortTasks, &w.feed); err != nil {
 		return err
 	}
-	if err := w.trimFeed(batch); err != nil {
-		return err
-	}
+	w.trimFeed()
 	// A shorter retention applies from the next write on, whose youngFloor allows for it.
 	expiryTime := w.progress.Time - max(oldRetention, getRetention(w.policy))
 	if err := w.expiry.deleteExpired(w.db, &w.rows, expiryTime); err != nil {
