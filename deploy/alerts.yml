@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $value }} cells run on fallback limits."
           runbook: docs/monitoring.md#umbratelemetrystale
+      - alert: UmbraSensorLost
+        expr: sum(umbra_fleet_sensor_lost_cells) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} cells run no job because they have no sensor."
+          runbook: docs/monitoring.md#umbrasensorlost
       - alert: UmbraSafetyShareUnmet
         expr: sum(umbra_fleet_safety_alarm_cells) > 0
         labels: {severity: critical}

@@ -47,6 +47,9 @@ func describeConditions(cell *umbrav1.Cell) string {
 	if cell.TelemetryStale {
 		conditions = append(conditions, "stale telemetry")
 	}
+	if cell.SensorLost {
+		conditions = append(conditions, "no sensor")
+	}
 	if cell.InEclipse {
 		conditions = append(conditions, "in eclipse")
 	}

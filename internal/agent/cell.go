@@ -89,6 +89,9 @@ func (c *cell) readClock() int64 {
 	if c.hasLease = now < expiresAt; hadLease && !c.hasLease {
 		c.advance(expiresAt) // The sandboxes stopped then, even if this process was stalled.
 	}
+	if c.hasLease || now >= expiresAt+sensorLossDelay {
+		c.core.SetSensorLost(!c.hasLease)
+	}
 	return now
 }
 

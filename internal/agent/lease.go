@@ -8,6 +8,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
+// sensorLossDelay is the milliseconds without a lease after which a cell asks for its jobs to be moved.
+const sensorLossDelay = 4_000
+
 // readingLease is the time until which the cells of a process may act on their
 // readings. It counts from the sending of the last request that the sensor has
 // confirmed, so a response that was delayed or buffered cannot extend it.
@@ -46,7 +49,7 @@ func (l *readingLease) getExpiryTime() time.Time {
 	return l.agent.startedAt.Add(time.Duration(l.expiresAt.Load()) * time.Millisecond)
 }
 
-// run enforces each expiry when it is due.
+// run enforces each expiry when it is due, and keeps advancing the cells until a renewal.
 func (l *readingLease) run() {
 	a := l.agent
 	for delay, hadExpired := heartbeatInterval, false; wait.Sleep(a.ctx, delay); {

@@ -241,7 +241,7 @@ func (t *treeCapture) captureFiles(ctx context.Context) (*pb.Manifest, error) {
 		}
 	}
 	t.source.setCache(cache)
-	return &pb.Manifest{ChunkSize: t.chunkSize, Entries: entries}, nil
+	return &pb.Manifest{ChunkSize: t.chunkSize, Entries: entries, RootMode: t.rootMode}, nil
 }
 
 // reuseSegment takes a segment's digests from the cache, if the file is

@@ -321,3 +321,16 @@ func FuzzDecodeManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestRestoreSetsModeOfRoot(t *testing.T) {
+	store, source, directory := NewStore(t.TempDir()), createSource(t, 100), filepath.Join(t.TempDir(), "restored")
+	const expected = os.ModeDir | os.ModeSetgid | 0o751
+	requireNoError(t, os.Chmod(source.directory, expected))
+
+	requireNoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, directory))
+
+	info, err := os.Stat(directory)
+	if requireNoError(t, err); info.Mode() != expected {
+		t.Errorf("mode = %v, expected %v", info.Mode(), expected)
+	}
+}

@@ -55,7 +55,7 @@ func (r *Restorer) Restore(ctx context.Context, version Version) error {
 	if err := r.Prepare(ctx, version); err != nil {
 		return err
 	}
-	entries := r.prepared.Entries
+	entries, rootMode := r.prepared.Entries, r.prepared.RootMode
 	r.prepared = nil
 	root, err := os.OpenRoot(r.directory)
 	if err != nil {
@@ -73,7 +73,10 @@ func (r *Restorer) Restore(ctx context.Context, version Version) error {
 			return err
 		}
 	}
-	return nil
+	if rootMode == nil {
+		return nil
+	}
+	return root.Chmod(".", convertMode(&pb.Entry{Kind: pb.EntryKind_ENTRY_KIND_DIRECTORY, Mode: *rootMode}))
 }
 
 func (r *Restorer) writeContent(ctx context.Context, version Version) error {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +31,7 @@ type inodeID struct{ device, number uint64 }
 type scan struct {
 	root         *os.Root
 	startedAt    time.Time
+	rootMode     *uint32 // as in pb.Manifest
 	entries      []*pb.Entry
 	fingerprints map[*pb.Entry]fingerprint // of the regular files
 	linkedFiles  map[inodeID]*pb.Entry
@@ -43,6 +45,13 @@ func scanTree(ctx context.Context, root *os.Root) (*scan, error) {
 	s := &scan{
 		root: root, startedAt: time.Now(),
 		fingerprints: map[*pb.Entry]fingerprint{}, linkedFiles: map[inodeID]*pb.Entry{},
+	}
+	info, err := root.Stat(".")
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Sys().(*syscall.Stat_t).Mode & 0o7777; mode != 0o700 {
+		s.rootMode = &mode
 	}
 	return s, s.scanDirectory(ctx, ".")
 }

@@ -33,6 +33,7 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		Shard:                shard,
 		Incarnation:          cell.Incarnation,
 		StorageBytes:         cell.Agent.GetStorageBytes(),
+		SensorLost:           cell.Agent.GetSensorLost(),
 		ExecUnavailable:      cell.Agent.GetExecUnavailable(),
 		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
 		PublicationSequence:  telemetry.GetSequence(),

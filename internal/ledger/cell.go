@@ -48,6 +48,11 @@ func IsEvacuating(cell *ledgerpb.Cell) bool {
 	return cell.GetDraining() || cell.GetTelemetry().GetDegraded()
 }
 
+// MustMoveJobs reports whether jobs must leave the cell. Without a sensor it keeps its copies.
+func MustMoveJobs(cell *ledgerpb.Cell) bool {
+	return IsEvacuating(cell) || cell.GetAgent().GetSensorLost()
+}
+
 // IsDurable reports whether a copy on the cell counts toward the required copies.
 func IsDurable(cell *ledgerpb.Cell) bool {
 	return cell.GetLiveness() != ledgerpb.Liveness_LIVENESS_LOST && !IsEvacuating(cell)
@@ -55,7 +60,7 @@ func IsDurable(cell *ledgerpb.Cell) bool {
 
 // IsSchedulable reports whether the cell may get new jobs and copies.
 func IsSchedulable(cell *ledgerpb.Cell) bool {
-	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !IsEvacuating(cell)
+	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !MustMoveJobs(cell)
 }
 
 // ComputeCustomerLimits returns the cell's limits less its safety share. A

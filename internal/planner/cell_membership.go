@@ -27,11 +27,14 @@ func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration
 			record.Name, record.Platform, registration.Platform)
 	}
 	c.heartbeats[record.Name] = now
-	previous := record.Agent
-	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, registration.Agent) {
+	previous, agent := record.Agent, registration.Agent
+	if previous.GetSensorLost() {
+		agent = withSensorLost(agent, true)
+	}
+	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
-	record.Agent, record.Liveness = registration.Agent, ledgerpb.Liveness_LIVENESS_CONNECTED
+	record.Agent, record.Liveness = agent, ledgerpb.Liveness_LIVENESS_CONNECTED
 	if previous == nil || previous.DiskId != record.Agent.GetDiskId() {
 		record.Incarnation++
 	}
@@ -59,6 +62,26 @@ func (c *custodian) restartLostInstances(now int64, cell *ledger.Cell, retained 
 		}
 	}
 	return tasks
+}
+
+func withSensorLost(agent *ledgerpb.Agent, isLost bool) *ledgerpb.Agent {
+	changed := &ledgerpb.Agent{}
+	proto.Merge(changed, agent)
+	changed.SensorLost = isLost
+	return changed
+}
+
+func (c *custodian) recordSensorLoss(now int64, cellName string, isLost bool) *ledgerpb.Result {
+	cell := c.state.Cell(cellName)
+	if cell == nil || cell.Record.Agent == nil {
+		return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q has no registered agent", cellName)
+	}
+	if cell.Record.Agent.SensorLost == isLost {
+		return &ledgerpb.Result{}
+	}
+	record := copyCell(cell.Record)
+	record.Agent = withSensorLost(record.Agent, isLost)
+	return c.commitCell(now, record)
 }
 
 func (c *custodian) drainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb.Result {

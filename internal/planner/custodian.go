@@ -102,11 +102,12 @@ func (c *custodian) observeCell(old, cell *ledgerpb.Cell) {
 	if old == nil {
 		c.platforms.addCell(c.state.Cell(cell.Name))
 	}
-	isEvacuating := ledger.IsEvacuating(cell)
-	if isEvacuating == ledger.IsEvacuating(old) && cell.Liveness == old.GetLiveness() && cell.Incarnation == old.GetIncarnation() {
+	mustMoveJobs := ledger.MustMoveJobs(cell)
+	if mustMoveJobs == ledger.MustMoveJobs(old) && ledger.IsEvacuating(cell) == ledger.IsEvacuating(old) &&
+		cell.Liveness == old.GetLiveness() && cell.Incarnation == old.GetIncarnation() {
 		return
 	}
-	if isEvacuating {
+	if mustMoveJobs {
 		c.evacuatingCells.Insert(cell.Name)
 		c.evacuationQueue.push(cell.Name)
 	} else {
@@ -244,6 +245,8 @@ func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Resu
 		return c.recordCopy(now, cellName, kind.Copy)
 	case *ledgerpb.Report_Inventory:
 		return c.reconcileInventory(now, cellName, kind.Inventory)
+	case *ledgerpb.Report_Sensor:
+		return c.recordSensorLoss(now, cellName, kind.Sensor.GetLost())
 	case *ledgerpb.Report_ReplicaFailure:
 		return c.replaceFailedReplica(now, cellName, kind.ReplicaFailure)
 	}

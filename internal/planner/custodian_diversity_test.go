@@ -2,7 +2,10 @@ package planner_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater(t *testing.T) {
@@ -15,4 +18,49 @@ func TestJobStartedWhileOnlyOnePlatformIsConnectedCanCheckpointLater(t *testing.
 	clear(d.silent)
 	d.advance(10 * second)
 	d.checkpoint(id)
+}
+
+func TestResultThatWaitsForSilentPlatformOutlastsExitTimeout(t *testing.T) {
+	d := newDataPlane(t, 2, 3)
+	id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Duration, spec.MaxDuration, spec.Deadline = second, second, d.now+minute })
+	// The cell is checked for missing exits when it is visited.
+	advanceWithVisits := func(minuteCount int) {
+		for range minuteCount {
+			d.advance(minute)
+			d.publish("p0-c0", false)
+		}
+	}
+	advanceWithVisits(3)
+	d.silencePlatform("p1")
+
+	if advanceWithVisits(16); d.state.Task(id) == nil {
+		t.Fatal("the task has failed, expected it to wait until its result can commit")
+	}
+	if advanceWithVisits(15); d.state.Task(id) != nil {
+		t.Errorf("task = %v, expected a failure once the platform is fenced and still no exit arrives", d.state.Task(id))
+	}
+}
+
+func TestCellWithoutSensorKeepsCopiesAndGivesUpJobs(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	id := d.submit("p0-c0")
+	d.checkpoint(id)
+	holders := d.listHolders(id)
+	reportSensors := func(isLost bool, cells ...string) {
+		for _, cell := range cells {
+			d.report(&pb.Report{Cell: cell, Kind: &pb.Report_Sensor{Sensor: &pb.SensorReport{Lost: isLost}}}, pb.Refusal_REFUSAL_NONE)
+		}
+		d.advance(5 * second)
+	}
+
+	reportSensors(true, "p0-c1", "p1-c0", "p1-c1", "p0-c0")
+	if task := d.state.Task(id); task.Move != nil || task.Epoch != 1 || !slices.Equal(d.listHolders(id), holders) {
+		t.Fatalf("task = %v, holders = %v, expected no change while no cell has a sensor", task, d.listHolders(id))
+	}
+	d.register("p0-c0", 1, 1)
+	reportSensors(false, "p0-c1", "p1-c0", "p1-c1")
+	d.checkpoint(id)
+	if task := d.state.Task(id); task.Cell == "p0-c0" || task.DiscardedWork != 0 {
+		t.Errorf("task = %v, expected a move without discarded work", task)
+	}
 }

@@ -68,7 +68,7 @@ func (c *custodian) estimateMoveBytes(task *ledgerpb.Task) int64 {
 
 // evacuate re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.
 func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
-	if !ledger.IsEvacuating(cell.Record) || cell.TaskCount() == cell.MoveCount {
+	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
 		return
 	}
 	var queue []*ledgerpb.Task

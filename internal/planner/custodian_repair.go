@@ -306,7 +306,7 @@ func (c *custodian) replaceFailedReplica(now int64, cellName string, report *led
 	}
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !c.isConnected(replica.Cell)
+		isFailed := replica.Cell == report.FailedCell || !c.canReceive(replica.Cell)
 		if isFailed && !isInUse(task, replica) {
 			replica.Retiring, replica.Fetching = true, false
 		}

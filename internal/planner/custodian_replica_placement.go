@@ -57,15 +57,25 @@ func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 		return false
 	}
 	// An unreachable cell will return or be fenced, so it does not hold up admission.
-	holders := []string{name}
+	return c.hasSufficientHolders(cell, func(other *ledger.Cell) bool { return hasStorage(other, byteCount) })
+}
+
+// canAcknowledge reports whether enough cells could now receive a version from source.
+func (c *custodian) canAcknowledge(source *ledger.Cell) bool {
+	return c.hasSufficientHolders(source, func(other *ledger.Cell) bool { return ledger.IsSchedulable(other.Record) })
+}
+
+// hasSufficientHolders reports whether source and the durable cells that isUsable accepts could make a version durable.
+func (c *custodian) hasSufficientHolders(source *ledger.Cell, isUsable func(*ledger.Cell) bool) bool {
+	holders := []string{source.Name}
 	for _, platform := range c.platforms {
 		count := 0
 		for _, other := range platform.cells {
-			if count < ledger.RequiredCopies-1 && other != cell && ledger.IsDurable(other.Record) && hasStorage(other, byteCount) {
+			if count < ledger.RequiredCopies-1 && other != source && ledger.IsDurable(other.Record) && isUsable(other) {
 				holders, count = append(holders, other.Record.Name), count+1
 			}
 		}
-		if c.state.AreSufficientHolders(holders, name) {
+		if c.state.AreSufficientHolders(holders, source.Name) {
 			return true
 		}
 	}
@@ -80,6 +90,11 @@ func (c *custodian) hasConnectedHolder(object *ledgerpb.Object) bool {
 
 func (c *custodian) isConnected(cellName string) bool {
 	return c.state.Cell(cellName).Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
+}
+
+// canReceive reports whether a transfer to the cell can make progress.
+func (c *custodian) canReceive(cellName string) bool {
+	return c.isConnected(cellName) && !c.state.Cell(cellName).Record.Agent.GetSensorLost()
 }
 
 // designate makes the cell an active replica of object, a mutable record, in the next transaction.
@@ -190,7 +205,7 @@ func (c *custodian) computePlatformCost(platform *backplaneDomain, task *ledgerp
 }
 
 func hasJobsToEvacuate(cell *ledger.Cell) bool {
-	return cell.JobCount > 0 && ledger.IsEvacuating(cell.Record)
+	return cell.JobCount > 0 && ledger.MustMoveJobs(cell.Record)
 }
 
 // hashPlacement returns the number that selects an object's holders. Large objects

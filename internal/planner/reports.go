@@ -108,9 +108,13 @@ func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 }
 
 // failSilentTasks fails the started tasks of a connected cell that have reported
-// neither an exit nor progress long after their deadline.
+// neither an exit nor progress long after their deadline. A result that waits
+// for the cells of a silent platform is not late.
 func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
-	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt)+exitTimeout {
+	if cell.ObjectCount() > 0 && !p.custodian.canAcknowledge(cell.Cell) {
+		cell.lackedHoldersAt = now
+	}
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt, cell.lackedHoldersAt)+exitTimeout {
 		return
 	}
 	for _, old := range slices.Collect(cell.Tasks()) {

@@ -28,17 +28,41 @@ const (
 // The functions of this file read /proc and the job's files while the job changes
 // them, so whatever has vanished counts as zero.
 
-// monitorLimit sends the first violation that check returns. It waits interval
-// between checks, or costRatio times as long as the last one took.
-func monitorLimit(exits chan<- Exit, check func() *Exit, interval, costRatio time.Duration) {
+// monitorMemory sends the first violation of MemoryBytes.
+func (s Spec) monitorMemory(exits chan<- Exit) {
+	violation := s.checkMemory()
+	for ; violation == nil; violation = s.checkMemory() {
+		time.Sleep(memoryCheckInterval)
+	}
+	exits <- *violation
+}
+
+// monitorStorage sends the first violation of StorageBytes.
+func (s Spec) monitorStorage(exits chan<- Exit) {
 	for {
-		startedAt := time.Now()
-		if violation := check(); violation != nil {
+		startedAt, freeBytes := time.Now(), measureFreeSpace()
+		if violation := s.checkStorage(); violation != nil {
 			exits <- *violation
 			return
 		}
-		time.Sleep(max(interval, costRatio*time.Since(startedAt)))
+		waitForStorageCheck(storageCheckCostRatio*time.Since(startedAt), freeBytes, measureFreeSpace)
 	}
+}
+
+// waitForStorageCheck waits for maxDelay, or until an eighth of freeBytes is gone: a
+// job with very many files must not fill the disk of its neighbors between two checks.
+func waitForStorageCheck(maxDelay time.Duration, freeBytes int64, measureFreeBytes func() int64) {
+	for dueAt := time.Now().Add(maxDelay); ; {
+		if time.Sleep(storageCheckInterval); time.Until(dueAt) <= 0 || measureFreeBytes() < freeBytes-freeBytes/8 {
+			return
+		}
+	}
+}
+
+func measureFreeSpace() int64 {
+	var status unix.Statfs_t
+	_ = unix.Statfs(WorkingDirectory, &status)
+	return int64(status.Bavail) * status.Frsize
 }
 
 func (s Spec) checkMemory() *Exit {

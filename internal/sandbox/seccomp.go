@@ -67,6 +67,10 @@ func buildFilter(architecture uint32, storageBytes int64) []bpf.Instruction {
 	} {
 		program = append(program, newRule(number, failWith(unix.ENOSYS))...)
 	}
+	// A checkpoint omits extended attributes, so the job sees a file system without them.
+	for _, number := range []uint32{unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT} {
+		program = append(program, newRule(number, failWith(unix.EOPNOTSUPP))...)
+	}
 	const lengthOffset = argumentsOffset + 3*8
 	return slices.Concat(program,
 		// A job that is the agent's user could otherwise lower the supervisor's limits.

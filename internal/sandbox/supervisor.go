@@ -167,8 +167,8 @@ func (s *supervisor) startCommand() error {
 	if err := <-forked; err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	go monitorLimit(s.violations, s.setup.checkMemory, memoryCheckInterval, 1)
-	go monitorLimit(s.violations, s.setup.checkStorage, storageCheckInterval, storageCheckCostRatio)
+	go s.setup.monitorMemory(s.violations)
+	go s.setup.monitorStorage(s.violations)
 	return nil
 }
 

@@ -120,8 +120,11 @@ type Cell struct {
 	PublicationSequence  uint64 `protobuf:"varint,23,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	// Why the cell's agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,24,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// True while the cell's agent has no sensor. The cell gets no new work, and its
+	// jobs are suspended and move to any cell that has room.
+	SensorLost    bool `protobuf:"varint,25,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -320,6 +323,13 @@ func (x *Cell) GetExecUnavailable() string {
 		return x.ExecUnavailable
 	}
 	return ""
+}
+
+func (x *Cell) GetSensorLost() bool {
+	if x != nil {
+		return x.SensorLost
+	}
+	return false
 }
 
 // TimelineStep holds from start until the next step.
@@ -763,7 +773,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xba\a\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\a\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -792,7 +802,9 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x0edrain_blockers\x18\x15 \x03(\tR\rdrainBlockers\x123\n" +
 	"\x15publisher_incarnation\x18\x16 \x01(\x04R\x14publisherIncarnation\x121\n" +
 	"\x14publication_sequence\x18\x17 \x01(\x04R\x13publicationSequence\x12)\n" +
-	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\"\xf8\x01\n" +
+	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
+	"\vsensor_lost\x18\x19 \x01(\bR\n" +
+	"sensorLost\"\xf8\x01\n" +
 	"\fTimelineStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12*\n" +
 	"\x11power_limit_watts\x18\x02 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +

@@ -52,6 +52,18 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SensorLost {
+		i--
+		if m.SensorLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.ExecUnavailable) > 0 {
 		i -= len(m.ExecUnavailable)
 		copy(dAtA[i:], m.ExecUnavailable)
@@ -384,6 +396,9 @@ func (m *Cell) SizeVT() (n int) {
 	l = len(m.ExecUnavailable)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SensorLost {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -922,6 +937,26 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExecUnavailable = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SensorLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SensorLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

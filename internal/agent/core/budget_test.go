@@ -196,3 +196,17 @@ func TestCutSparesJobWithoutSlack(t *testing.T) {
 		t.Errorf("shares of the batch job without slack and the standard job = %v, expected [1 0]", actual)
 	}
 }
+
+func TestSensorLossIsReportedUntilRecordShowsIt(t *testing.T) {
+	h := newHarness(t)
+	for _, isLost := range []bool{true, false} {
+		h.cell.SetSensorLost(isLost)
+		h.cell.Advance(h.now)
+		h.elapse(second)
+		h.put(&pb.Cell{Agent: &pb.Agent{SensorLost: isLost}})
+		h.elapse(hour)
+		if reports := takeReports(h, (*pb.Report).GetSensor); len(reports) != 2 || reports[1].Lost != isLost {
+			t.Errorf("reports = %v, expected two with lost=%t", reports, isLost)
+		}
+	}
+}

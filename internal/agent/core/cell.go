@@ -70,6 +70,7 @@ type Cell struct {
 	moveCount, queuedMoveCount, pinnedMoveCount int
 
 	budget    budget
+	sensor    sensorStatus
 	store     store
 	inventory inventory
 }
@@ -115,6 +116,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 		c.wakeJobs()
 	}
 	if update.Record != nil {
+		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
 		c.setReconciliation(update.Record.Reconciliation)
 	}
 	for _, task := range update.Tasks {
@@ -202,7 +204,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory())
+	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

@@ -215,7 +215,9 @@ type Manifest struct {
 	// Files are split at multiples of chunk_size.
 	ChunkSize int64 `protobuf:"varint,1,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
 	// A directory precedes its children, and a file precedes its hard links.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The low 12 bits of the st_mode of the tree's root, unless they are 0700.
+	RootMode      *uint32 `protobuf:"varint,3,opt,name=root_mode,json=rootMode,proto3,oneof" json:"root_mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Manifest) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Manifest) GetRootMode() uint32 {
+	if x != nil && x.RootMode != nil {
+		return *x.RootMode
+	}
+	return 0
 }
 
 type Entry struct {
@@ -1131,11 +1140,14 @@ var File_checkpoint_checkpointpb_checkpoint_proto protoreflect.FileDescriptor
 
 const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"(checkpoint/checkpointpb/checkpoint.proto\x12\x10umbra.checkpoint\"\\\n" +
+	"(checkpoint/checkpointpb/checkpoint.proto\x12\x10umbra.checkpoint\"\x8c\x01\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\x03R\tchunkSize\x121\n" +
-	"\aentries\x18\x02 \x03(\v2\x17.umbra.checkpoint.EntryR\aentries\"\xe1\x01\n" +
+	"\aentries\x18\x02 \x03(\v2\x17.umbra.checkpoint.EntryR\aentries\x12 \n" +
+	"\troot_mode\x18\x03 \x01(\rH\x00R\brootMode\x88\x01\x01B\f\n" +
+	"\n" +
+	"_root_mode\"\xe1\x01\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.EntryKindR\x04kind\x12\x12\n" +
@@ -1284,6 +1296,7 @@ func file_checkpoint_checkpointpb_checkpoint_proto_init() {
 	if File_checkpoint_checkpointpb_checkpoint_proto != nil {
 		return
 	}
+	file_checkpoint_checkpointpb_checkpoint_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -93,6 +93,7 @@ func fillSocketBuffers() error {
 func checkRefusedCalls() error {
 	for number, expected := range map[uintptr]unix.Errno{
 		unix.SYS_PTRACE: unix.ENOSYS, unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_KEYCTL: unix.ENOSYS, unix.SYS_PRLIMIT64: unix.EPERM,
+		unix.SYS_FSETXATTR: unix.EOPNOTSUPP,
 	} {
 		if _, _, errno := unix.Syscall6(number, uintptr(os.Getpid()), 0, 0, 0, 0, 0); errno != expected {
 			return fmt.Errorf("system call %d returned errno %d, expected %d", number, int(errno), int(expected))
@@ -306,6 +307,13 @@ func TestJobIsInterruptedIfAgentLacksDescriptorsForItsOutputs(t *testing.T) {
 		if exit != (driver.Exit{Interrupted: true}) {
 			t.Errorf("%s: exit = %+v, expected an interruption", destination, exit)
 		}
+	}
+}
+
+func TestCopyingWithAttributesWorksWithoutExtendedOnes(t *testing.T) {
+	j := startScript(t, "mkdir a; echo > a/file; chmod 640 a/file; cp -a a b; cp -p b/file c; mv c /tmp; sed -i s/a/b/ /tmp/c; stat -c %a /tmp/c")
+	if j.requireSuccess(); j.readLog(joblog.Stdout) != "640\n" || j.readLog(joblog.Stderr) != "" {
+		t.Errorf("stdout = %q, stderr = %q, expected only the mode 640", j.readLog(joblog.Stdout), j.readLog(joblog.Stderr))
 	}
 }
 

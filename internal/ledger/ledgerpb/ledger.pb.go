@@ -1771,8 +1771,10 @@ type Agent struct {
 	MemoryBytes  int64  `protobuf:"varint,5,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// Why the agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,6,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by a SensorReport. The cell runs no job and receives no copy, but serves those that it has.
+	SensorLost    bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
@@ -1845,6 +1847,13 @@ func (x *Agent) GetExecUnavailable() string {
 		return x.ExecUnavailable
 	}
 	return ""
+}
+
+func (x *Agent) GetSensorLost() bool {
+	if x != nil {
+		return x.SensorLost
+	}
+	return false
 }
 
 // Telemetry is the last publication for a cell, without its forecast.
@@ -2578,14 +2587,16 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ftelemetry_stale\x18\t \x01(\bR\x0etelemetryStale\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x01(\bR\adeleted\x12D\n" +
-	"\x0ereconciliation\x18\v \x01(\x0e2\x1c.umbra.ledger.ReconciliationR\x0ereconciliation\"\xc6\x01\n" +
+	"\x0ereconciliation\x18\v \x01(\x0e2\x1c.umbra.ledger.ReconciliationR\x0ereconciliation\"\xe7\x01\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x04R\x06bootId\x12#\n" +
 	"\rstorage_bytes\x18\x04 \x01(\x03R\fstorageBytes\x12!\n" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
-	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\"\xde\x03\n" +
+	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
+	"\vsensor_lost\x18\a \x01(\bR\n" +
+	"sensorLost\"\xde\x03\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +

@@ -1433,6 +1433,16 @@ func (m *Agent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SensorLost {
+		i--
+		if m.SensorLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.ExecUnavailable) > 0 {
 		i -= len(m.ExecUnavailable)
 		copy(dAtA[i:], m.ExecUnavailable)
@@ -2542,6 +2552,9 @@ func (m *Agent) SizeVT() (n int) {
 	l = len(m.ExecUnavailable)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SensorLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6778,6 +6791,26 @@ func (m *Agent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExecUnavailable = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SensorLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SensorLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,6 +163,7 @@ type Report struct {
 	//	*Report_Copy
 	//	*Report_ReplicaFailure
 	//	*Report_Inventory
+	//	*Report_Sensor
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -275,6 +276,15 @@ func (x *Report) GetInventory() *InventoryReport {
 	return nil
 }
 
+func (x *Report) GetSensor() *SensorReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Sensor); ok {
+			return x.Sensor
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -307,6 +317,10 @@ type Report_Inventory struct {
 	Inventory *InventoryReport `protobuf:"bytes,8,opt,name=inventory,proto3,oneof"`
 }
 
+type Report_Sensor struct {
+	Sensor *SensorReport `protobuf:"bytes,9,opt,name=sensor,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -320,6 +334,53 @@ func (*Report_Copy) isReport_Kind() {}
 func (*Report_ReplicaFailure) isReport_Kind() {}
 
 func (*Report_Inventory) isReport_Kind() {}
+
+func (*Report_Sensor) isReport_Kind() {}
+
+// SensorReport changes Agent.sensor_lost.
+type SensorReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lost          bool                   `protobuf:"varint,1,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SensorReport) Reset() {
+	*x = SensorReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SensorReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SensorReport) ProtoMessage() {}
+
+func (x *SensorReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
+func (*SensorReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SensorReport) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
 
 // ProgressReport corrects the planner's estimate. An agent sends one when a
 // job's reservation no longer covers its remaining work: it was throttled
@@ -335,7 +396,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +408,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +421,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -396,7 +457,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +469,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +482,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Receipt) GetCell() string {
@@ -457,7 +518,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +530,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +543,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -540,7 +601,7 @@ type ExitReport struct {
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +613,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +626,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -637,7 +698,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +710,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +723,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -701,7 +762,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +774,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +787,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -777,7 +838,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +850,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +863,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -831,7 +892,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +904,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +917,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -888,7 +949,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +961,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +974,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -956,7 +1017,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x03\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8c\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -967,8 +1028,11 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_failure\x18\x05 \x01(\v2\x1f.umbra.ledger.MoveFailureReportH\x00R\vmoveFailure\x12.\n" +
 	"\x04copy\x18\x06 \x01(\v2\x18.umbra.ledger.CopyReportH\x00R\x04copy\x12M\n" +
 	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
-	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventoryB\x06\n" +
-	"\x04kind\"u\n" +
+	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
+	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensorB\x06\n" +
+	"\x04kind\"\"\n" +
+	"\fSensorReport\x12\x12\n" +
+	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
 	"\twork_done\x18\x02 \x01(\x03R\bworkDone\x12\x12\n" +
@@ -1034,48 +1098,50 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*ProgressReport)(nil),       // 3: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 4: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 5: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 6: umbra.ledger.ExitReport
-	(*MoveFailureReport)(nil),    // 7: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 8: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 9: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 10: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 11: umbra.ledger.StoredVersion
-	(*Agent)(nil),                // 12: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 13: umbra.ledger.Checkpoint
+	(*SensorReport)(nil),         // 3: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 4: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 5: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 6: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 7: umbra.ledger.ExitReport
+	(*MoveFailureReport)(nil),    // 8: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 9: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 10: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 11: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 12: umbra.ledger.StoredVersion
+	(*Agent)(nil),                // 13: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 14: umbra.ledger.Checkpoint
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	12, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	13, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	3,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	5,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	6,  // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	7,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	8,  // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	9,  // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	10, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	1,  // 9: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 10: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	13, // 11: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	4,  // 12: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 13: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	13, // 14: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	4,  // 15: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 16: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	11, // 17: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	13, // 18: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	6,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	7,  // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	8,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	9,  // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	10, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	11, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	3,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	1,  // 10: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 11: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	14, // 12: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	5,  // 13: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 14: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	14, // 15: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	5,  // 16: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 17: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	12, // 18: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	14, // 19: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1092,6 +1158,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_Copy)(nil),
 		(*Report_ReplicaFailure)(nil),
 		(*Report_Inventory)(nil),
+		(*Report_Sensor)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1099,7 +1166,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
