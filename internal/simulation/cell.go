@@ -189,7 +189,8 @@ func (c *cell) injectDegradation(time.Duration) func() {
 
 func (c *cell) injectDrain(time.Duration) func() {
 	setDraining := func(isDraining bool) {
-		command := &ledgerpb.Command{Kind: &ledgerpb.Command_Drain{Drain: &ledgerpb.DrainCommand{Cell: c.name, Draining: isDraining}}}
+		audit := &ledgerpb.AuditRecord{CallId: c.fleet.Random.Uint64()}
+		command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Drain{Drain: &ledgerpb.DrainCommand{Cell: c.name, Draining: isDraining}}}
 		c.fleet.execute(clientHost, c.shard, command, func(*ledgerpb.Result) {})
 	}
 	setDraining(true)

@@ -25,6 +25,8 @@ type cluster struct {
 	// otherHosts are the workload's hosts, which partitions affect too.
 	otherHosts   []string
 	tickInterval time.Duration
+	// excludedFaults names the faults that the workload need not survive.
+	excludedFaults []string
 	// activeFaultCount counts the unrepaired faults that affect servers or their network.
 	// disturbedAt is the last time at which the ledger was, or may have been, unavailable.
 	activeFaultCount int

@@ -41,10 +41,13 @@ func startInjector(c *cluster, workloadFaults []fault) *injector {
 	if c.voterCount == 5 && len(c.servers) == 5 && c.DrawPercent(30) {
 		i.minority = []*server{c.servers[0], c.servers[1+c.Random.IntN(4)]}
 	} else {
-		faults = append(faults, fault{name: "cluster power loss", inject: i.cutClusterPower}, fault{name: "partition", inject: i.partitionHosts}, fault{name: "bad network", inject: i.degradeNetwork})
+		faults = append(faults, fault{name: "cluster power loss", inject: i.cutClusterPower}, fault{name: "partition", inject: i.partitionHosts}, fault{name: "bad network", inject: i.degradeNetwork},
+			fault{name: "starvation", inject: i.starveServers})
 	}
 	enabledPercent := world.DrawOne(c.World, 25, 50, 100)
-	faults = slices.DeleteFunc(append(faults, workloadFaults...), func(fault) bool { return !c.DrawPercent(enabledPercent) })
+	faults = slices.DeleteFunc(append(faults, workloadFaults...), func(f fault) bool {
+		return !c.DrawPercent(enabledPercent) || slices.Contains(c.excludedFaults, f.name)
+	})
 	cellFaults := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !f.isOnCells })
 	serverFaults := slices.DeleteFunc(faults, func(f fault) bool { return f.isOnCells })
 	intervals := []time.Duration{300 * time.Millisecond, time.Second, 3 * time.Second}
@@ -161,6 +164,26 @@ func (i *injector) cutClusterPower(time.Duration) func() {
 
 func (i *injector) pauseServer(duration time.Duration) func() {
 	i.drawVictim().process.Pause(duration)
+	return func() {}
+}
+
+// starveServers lets each server run only in short turns, and slows its syncs, as an overloaded host does.
+func (c *cluster) starveServers(duration time.Duration) func() {
+	end, maxDelay := c.Now()+duration, world.DrawOne(c.World, 200*time.Millisecond, 2*time.Second)
+	for _, s := range c.servers {
+		var delayServer func()
+		delayServer = func() {
+			delay := min(c.DrawDuration(0, maxDelay), end-c.Now())
+			if delay < 0 {
+				return
+			}
+			if s.diskStalledUntil = max(s.diskStalledUntil, c.Now()+delay); c.DrawPercent(70) {
+				s.process.Pause(delay)
+			}
+			c.Schedule(delay+c.DrawDuration(time.Millisecond, maxDelay/4), delayServer)
+		}
+		delayServer()
+	}
 	return func() {}
 }
 

@@ -96,7 +96,7 @@ func (w *fleetWorkload) startLoad() []fault {
 	if len(w.shards) > 1 && w.DrawPercent(70) {
 		clients.Repeat(world.DrawOne(w.World, 500*time.Millisecond, 3*time.Second), w.moveSlots)
 	}
-	return append(w.listCellFaults(), fault{name: "leadership transfer", inject: w.transferLeadership})
+	return append(w.listCellFaults(), fault{name: "leadership transfer", inject: w.transferLeadership}, fault{name: "overload", inject: w.overloadLeader})
 }
 
 // stopLoad need not stop the calls, since each was scheduled with its task.

@@ -35,6 +35,7 @@ type ledgerChecker struct {
 	// holders lists the cells that have stored a version and have not deleted it. A
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
+	callIDs []uint64
 }
 
 type versionKey struct{ id, epoch, sequence uint64 }
@@ -94,6 +95,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	}
 	l.time, l.transactions = transaction.Time, append(l.transactions, transaction)
 	c.counters["transactions committed"]++
+	l.recordCall(transaction.Audit.GetCallId())
 	var changedCells []string
 	for _, cell := range transaction.Cells {
 		c.Logf("ledger %d #%d: cell %v", l.id, l.sequence, cell)
@@ -111,6 +113,15 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	slices.Sort(changedCells)
 	for _, name := range slices.Compact(changedCells) {
 		l.checkBudget(l.cells[name])
+	}
+}
+
+// recordCall checks that an operator's call takes effect only once.
+func (l *ledgerChecker) recordCall(callID uint64) {
+	if slices.Contains(l.callIDs, callID) {
+		l.cluster.Failf("transaction %d repeats the operator's call %x", l.sequence, callID)
+	} else if callID != 0 {
+		l.callIDs = append(l.callIDs, callID)
 	}
 }
 

@@ -96,6 +96,8 @@ func (m *logMachine) applyEntry(event consensus.Event) {
 
 func (m *logMachine) takeImage() image { return image{m.position, m.state} }
 
+func (*logMachine) isBusy() bool { return false }
+
 func (*logMachine) crash(bool) {}
 
 func (w *logWorkload) startLoad() []fault {

@@ -19,6 +19,8 @@ const maxClockError = 2 * time.Second
 type stateMachine interface {
 	// run handles the replica's events, and any work that is due.
 	run()
+	// isBusy reports whether run must wait for earlier work.
+	isBusy() bool
 	// takeImage returns the applied state, for a snapshot.
 	takeImage() image
 	// crash tells the machine that its process has died.
@@ -58,6 +60,8 @@ type replica struct {
 	appliedIndex uint64
 	readyTerm    uint64
 	reads        []pendingRead
+	// isAbandoned is set until a snapshot replaces the server's abandoned history.
+	isAbandoned bool
 }
 
 // pendingRead must observe minIndex, which had been delivered somewhere when it began.
@@ -65,18 +69,19 @@ type pendingRead struct{ ticket, minIndex uint64 }
 
 func openReplica(s *server, g *group) (*replica, error) {
 	c, durable := s.cluster, s.storage.images[g.id].position
-	r := &replica{name: fmt.Sprint(s.name, "/", g.id), server: s, group: g, appliedIndex: max(durable.Index, firstIndex-1)}
+	r := &replica{name: fmt.Sprint(s.name, "/", g.id), server: s, group: g, appliedIndex: max(durable.Index, firstIndex-1), isAbandoned: s.hasAbandonedHistory}
 	startedAt := c.Now()
 	var err error
 	r.Node, err = consensus.OpenNode(consensus.NodeConfig{
-		Name:      s.name,
-		Group:     g.id,
-		FS:        s.storage.disk,
-		Directory: g.getDirectory(),
-		Durable:   durable,
-		Limits:    c.limits,
-		Seed:      c.Random.Uint64(),
-		Logger:    c.newLogger(r.name),
+		Name:          s.name,
+		Group:         g.id,
+		FS:            s.storage.disk,
+		Directory:     g.getDirectory(),
+		Durable:       durable,
+		ForceRecovery: s.isRecoveryForced,
+		Limits:        c.limits,
+		Seed:          c.Random.Uint64(),
+		Logger:        c.newLogger(r.name),
 		Clock: func() consensus.Instant {
 			return consensus.Instant{Monotonic: c.Now() - startedAt, WallUnixNanoseconds: epochUnixNanoseconds + int64(c.Now()+s.clockOffset)}
 		},
@@ -114,7 +119,7 @@ func newTimelessLogger(destination io.Writer, level slog.Level) *slog.Logger {
 
 // dispatchOutput plays the part of consensus.Group.
 func (r *replica) dispatchOutput() {
-	for r.machine.run(); r.HasEvents(); {
+	for r.machine.run(); r.HasEvents() && !r.machine.isBusy(); {
 		r.machine.run()
 	}
 	for _, name := range r.TakeSnapshotRequests() {
@@ -183,13 +188,16 @@ func (r *replica) TakeEvents() []consensus.Event {
 	for _, event := range events {
 		switch event.Kind {
 		case consensus.EventEntry:
-			r.checkEntry(event)
+			if !r.isAbandoned {
+				r.checkEntry(event)
+			}
 		case consensus.EventLeadership:
 			r.checkLeadership(event)
 		case consensus.EventRead:
 			r.checkRead(event.Ticket)
 		case consensus.EventSnapshot:
 			r.server.cluster.counters["snapshots installed"]++
+			r.isAbandoned = false
 			if r.appliedIndex = event.Index; r.staged.position != event.Position {
 				r.server.cluster.Failf("snapshot: %s must install %+v but has staged %+v", r.name, event.Position, r.staged.position)
 			}
@@ -245,10 +253,10 @@ func (r *replica) checkRead(ticket uint64) {
 // flushImage stores an image after the delay of a sync, and then calls onDurable.
 // Flushes complete in order, and the process may crash between one and its report.
 func (r *replica) flushImage(flushed image, onDurable func()) {
-	c := r.server.cluster
+	c, isAbandoned := r.server.cluster, r.isAbandoned
 	r.flushedAt = max(r.flushedAt, c.Now()+r.server.drawSyncDelay())
 	r.server.process.Schedule(r.flushedAt-c.Now(), func() {
-		r.server.storage.images[r.group.id] = flushed
+		r.server.storage.images[r.group.id], r.server.hasAbandonedHistory = flushed, isAbandoned
 		r.server.process.Schedule(c.syncLatency, onDurable)
 	})
 }

@@ -37,6 +37,9 @@ type server struct {
 	isDamaged        bool
 	clockOffset      time.Duration
 	diskStalledUntil time.Duration
+	isRecoveryForced bool
+	// hasAbandonedHistory is set while the stored image is of a history that a forced recovery has replaced.
+	hasAbandonedHistory bool
 
 	process  *world.Process
 	replicas []*replica // by group

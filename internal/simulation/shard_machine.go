@@ -30,6 +30,8 @@ type shardMachine struct {
 	hasInput bool
 	wakeAt   time.Duration
 	sinks    []*sessionSink
+	// Until slowUntil, a step takes stepDuration. busyUntil is the end of the last one.
+	stepDuration, slowUntil, busyUntil time.Duration
 }
 
 // violationWriter turns whatever the core logs as an error into a violation.
@@ -59,13 +61,17 @@ func getMachine(s *server, checker *ledgerChecker) *shardMachine {
 
 // run steps the core if it has an input or a due timer, which is noticed within a tick.
 func (m *shardMachine) run() {
-	if !m.hasInput && !m.HasEvents() && m.fleet.Now() < m.wakeAt {
+	if !m.hasInput && !m.HasEvents() && m.fleet.Now() < m.wakeAt || m.isBusy() {
 		return
 	}
 	m.hasInput = false
 	for range maxConsecutiveSteps {
 		if err := m.core.Step(); err != nil {
 			panic(fmt.Sprintf("%s stopped: %v", m.name, err))
+		}
+		if m.fleet.Now() < m.slowUntil {
+			m.busyUntil, m.hasInput = m.fleet.Now()+m.stepDuration, true
+			return
 		}
 		if wakeTime := m.core.NextWakeTime(); wakeTime != 0 {
 			m.wakeAt = m.fleet.Now() + min(time.UnixMilli(wakeTime).Sub(m.Node.Now()), 100*time.Millisecond)
@@ -74,6 +80,8 @@ func (m *shardMachine) run() {
 	}
 	panic(fmt.Sprintf("%s still has work after %d steps at one instant", m.name, maxConsecutiveSteps))
 }
+
+func (m *shardMachine) isBusy() bool { return m.fleet.Now() < m.busyUntil }
 
 func (m *shardMachine) takeImage() image { return m.store.takeImage() }
 

@@ -24,6 +24,8 @@ const (
 	// WorkloadLog proposes opaque entries and changes the membership. It is cheap,
 	// and tests consensus alone.
 	WorkloadLog Workload = "log"
+	// WorkloadRecovery is WorkloadLog after a forced recovery.
+	WorkloadRecovery Workload = "recovery"
 	// WorkloadFleet runs the ledger, the planner, the shard core and the agents' core.
 	WorkloadFleet Workload = "fleet"
 )
@@ -69,6 +71,8 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 	switch kind {
 	case WorkloadLog:
 		cluster.workload, faultDuration, recoveryTimeout = newLogWorkload(cluster), 12*time.Second, 30*time.Second
+	case WorkloadRecovery:
+		cluster.workload, faultDuration, recoveryTimeout = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}, 14*time.Second, 60*time.Second
 	case WorkloadFleet:
 		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3)), fleetFaultDuration, 90*time.Second
 	default:

@@ -89,15 +89,19 @@ func TestLogWorkload(t *testing.T) {
 	requireCoverage(t, totals, "snapshots installed", "reads confirmed", "fault: rolled-back disk", "fault: membership change")
 }
 
+func TestRecoveryWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadRecovery, 60), "forced recoveries", "snapshots installed")
+}
+
 func TestFleetWorkload(t *testing.T) {
 	totals := runSeeds(t, WorkloadFleet, 200)
 	requireCoverage(t, totals, "moves committed", "jobs restored", "copies repaired", "stale reports refused", "deadline checks", "checkpoint requests answered",
 		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
-		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas")
+		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused")
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, workload := range []Workload{WorkloadLog, WorkloadFleet} {
+	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet} {
 		fingerprints := map[uint64]bool{}
 		const replayCount = 12
 		for seed := range uint64(replayCount) {

@@ -55,6 +55,12 @@ func listMutations() []mutation {
 		{name: "slot-fence", edits: []edit{
 			{"planner/admission.go", "command.SlotTableVersion < fence {", "command.SlotTableVersion < fence && false {"},
 		}},
+		{name: "call-record", edits: []edit{
+			{"planner/calls.go", "binary.BigEndian.Uint64(record) == key.id {", "binary.BigEndian.Uint64(record) == key.id && false {"},
+		}},
+		{name: "discarding-old-history", edits: []edit{
+			{"consensus/recovery.go", "|| !isIdle ||", "|| !isIdle || n.last.Index > 0 ||"},
+		}},
 		{name: "publication-order", processTest: "Publications", edits: []edit{
 			{"ledger/invariants.go", "	return slices.Compare(\n", "	return 1 & slices.Compare(\n"},
 		}},
