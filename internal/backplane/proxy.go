@@ -34,7 +34,7 @@ type Endpoint struct {
 	CellIndex, PlatformIndex int
 	// Address is where the cell accepts transfers, or empty if it has registered none.
 	Address string
-	// Key authenticates the cell as a source. It is empty while the cell has no agent.
+	// Key authenticates the cell as a source. It is empty until the cell has had an agent.
 	Key []byte
 }
 

@@ -102,7 +102,8 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 	for i, cellIndex := range attachedIndexes {
 		session.cellIndexByName[s.cells[cellIndex].name] = cellIndex
 		session.changedCells[cellIndex] = struct{}{}
-		s.setSession(cellIndex, session, request.Attachments[i].TransferAddress, now)
+		s.cells[cellIndex].transferAddress, s.cells[cellIndex].backplaneKey = request.Attachments[i].TransferAddress, session.backplaneKey
+		s.setSession(cellIndex, session, now)
 	}
 	for _, draw := range request.Draws {
 		cellIndex, ok := session.cellIndexByName[draw.Cell]
@@ -135,16 +136,16 @@ func (s *Simulator) closeSession(session *session) {
 	now := time.Now()
 	for _, cellIndex := range session.cellIndexByName {
 		if s.cells[cellIndex].session == session {
-			s.setSession(cellIndex, nil, "", now)
+			s.setSession(cellIndex, nil, now)
 		}
 	}
 }
 
-func (s *Simulator) setSession(cellIndex int, session *session, transferAddress string, now time.Time) {
+func (s *Simulator) setSession(cellIndex int, session *session, now time.Time) {
 	cell := &s.cells[cellIndex]
 	if cell.session != session {
 		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = 0, 0
 	}
-	cell.session, cell.transferAddress = session, transferAddress
+	cell.session = session
 	s.recordSample(cell, now)
 }

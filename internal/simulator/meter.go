@@ -43,11 +43,9 @@ func (s *Simulator) ResolveCell(name string) (backplane.Endpoint, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	cell := &s.cells[cellIndex]
-	endpoint := backplane.Endpoint{CellIndex: cellIndex, PlatformIndex: cellIndex / s.config.Fleet.CellsPerPlatform, Address: cell.transferAddress}
-	if cell.session != nil {
-		endpoint.Key = cell.session.backplaneKey
-	}
-	return endpoint, nil
+	return backplane.Endpoint{
+		CellIndex: cellIndex, PlatformIndex: cellIndex / s.config.Fleet.CellsPerPlatform, Address: cell.transferAddress, Key: cell.backplaneKey,
+	}, nil
 }
 
 // RecordTransfer implements backplane.Fleet.

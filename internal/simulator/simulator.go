@@ -88,8 +88,10 @@ type cell struct {
 	// changeTime is when the oldest unpublished change happened, or zero if there is none.
 	changeTime time.Time
 
-	session                *session // Nil without an agent.
+	session *session // Nil without an agent.
+	// transferAddress and backplaneKey outlast the session, so that jobs can leave a cell without a sensor.
 	transferAddress        string
+	backplaneKey           []byte
 	jobPowerMilliwatts     int64
 	jobHeatMilliwatts      int64
 	transferHeatMilliwatts int64

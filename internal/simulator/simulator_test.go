@@ -245,7 +245,9 @@ func TestRestartKeepsInjectedChangesUntilReset(t *testing.T) {
 
 func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	rig := startRig(t, func(config *Config) { config.Fleet.BackplaneBitsPerSecond = 8e6 })
-	_, source := rig.attachCell(t, "p0-c0", "")
+	sourceSensor, source := rig.attachCell(t, "p0-c0", "")
+	requireNoError(t, sourceSensor.CloseSend()) // A cell without its sensor can still send.
+	_, _ = sourceSensor.Recv()
 	readUntil, receiver := rig.observe(t), listenLoopback(t)
 	sensor, first := rig.attachCell(t, "p1-c0", receiver.Addr().String())
 	requireNoError(t, sensor.Send(&umbrav1.SenseRequest{
