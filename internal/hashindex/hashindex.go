@@ -26,7 +26,8 @@ type Table[V any] struct {
 }
 
 type partition[V any] struct {
-	// slots has a length of 0 or a power of two, and is at most 3/4 full.
+	// slots has a length of 0 or a power of two, and is at most half full. At 3/4, a search
+	// for an absent hash, or a deletion, would read 8 slots on average instead of 2.5.
 	slots []slot[V]
 	count int
 }
@@ -58,7 +59,7 @@ func (t *Table[V]) Find(hash uint64, matches func(V) bool) *V {
 // Insert adds value under hash.
 func (t *Table[V]) Insert(hash uint64, value V) {
 	p, tag := t.locate(hash)
-	if 4*(p.count+1) > 3*len(p.slots) {
+	if 2*(p.count+1) > len(p.slots) {
 		p.resize(max(minSlotCount, 2*len(p.slots)))
 	}
 	p.fillSlot(slot[V]{tag, value})

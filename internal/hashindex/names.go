@@ -65,16 +65,16 @@ func (n *Names[V]) List() []string {
 	return names
 }
 
-// Prefetch loads the entries and the values under hashes, which are from HashName, and appends the values to found.
+// Prefetch loads the entries under hashes, which are from HashName, and appends their values to found.
 func (n *Names[V]) Prefetch(hashes []uint64, found []*V) ([]*V, prefetch.Sink) {
-	sink := n.table.Prefetch(hashes)
+	sink, names := n.table.Prefetch(hashes), make([]string, 0, prefetch.ChunkLength)
 	for _, hash := range hashes {
 		if entry := n.table.Find(hash, nil); entry != nil {
-			found, sink = append(found, entry.value), sink+prefetch.String(entry.name)
+			found, names = append(found, entry.value), append(names, entry.name)
 		}
 	}
-	for _, value := range found {
-		sink += prefetch.Struct(value)
+	for _, name := range names {
+		sink += prefetch.String(name)
 	}
 	return found, sink
 }

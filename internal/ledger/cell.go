@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -27,15 +26,18 @@ type Cell struct {
 	// ReservedStorage sums the storage of the objects of which the cell is a replica.
 	ReservedStorage int64
 
-	state              *State
-	taskIDs, objectIDs IDSet
+	state     *State
+	objectIDs IDSet
+	taskIDs   lazyIDSet
 }
 
 // Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
-func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] { return readRecords(c.taskIDs, c.state.Task) }
+func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] {
+	return readRecords(c.taskIDs.listIDs(), c.state.Task)
+}
 
 // TaskCount returns the number of tasks that Tasks yields.
-func (c *Cell) TaskCount() int { return len(c.taskIDs) }
+func (c *Cell) TaskCount() int { return c.taskIDs.countIDs() }
 
 // Objects yields, in order of id, the objects of which this cell is a replica.
 func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objectIDs, c.state.Object) }
@@ -117,26 +119,6 @@ func (c *Cell) restoreTimeline(time int64) {
 	c.Timeline.SetLimits(ComputeCustomerLimits(c.Record))
 	for task := range c.Tasks() {
 		AddReservations(&c.Timeline, task, c.Name, 1)
-	}
-}
-
-// IDSet is a small set of ids in ascending order.
-type IDSet []uint64
-
-// Add inserts id if it is absent.
-func (s *IDSet) Add(id uint64) {
-	// A new record has the highest id, and a search would miss the cache several times.
-	if len(*s) == 0 || id > (*s)[len(*s)-1] {
-		*s = append(*s, id)
-	} else if index, found := slices.BinarySearch(*s, id); !found {
-		*s = slices.Insert(*s, index, id)
-	}
-}
-
-// Remove deletes id if it is present.
-func (s *IDSet) Remove(id uint64) {
-	if index, found := slices.BinarySearch(*s, id); found {
-		*s = slices.Delete(*s, index, index+1)
 	}
 }
 

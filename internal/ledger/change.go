@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -183,6 +184,10 @@ func (s *State) install(change *Change) {
 			s.settings.Delete(setting.Old.Key)
 		}
 	}
+	if len(change.Settings) > 0 {
+		s.slotFence, _ = binary.Uvarint(s.Setting(SlotFenceKey).GetValue())
+		s.isReconciling = s.Setting(ReconcilingKey) != nil
+	}
 	s.policy = cmp.Or(change.Policy.New, s.policy)
 }
 
@@ -223,12 +228,12 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 	s.visitTaskCells(old, func(cell *Cell) {
 		cell.countTask(old, -1)
 		if name := cell.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
-			cell.taskIDs.Remove(old.Id)
+			cell.taskIDs.removeID(old.Id)
 		}
 	})
 	s.visitTaskCells(task, func(cell *Cell) {
 		cell.countTask(task, 1)
-		cell.taskIDs.Add(task.Id)
+		cell.taskIDs.addID(task.Id)
 	})
 	switch {
 	case task != nil:

@@ -54,7 +54,7 @@ func (c *Change) Encode(buffer []byte) {
 type EncodedTask struct {
 	id      uint64
 	task    *ledgerpb.Task
-	encoded []byte
+	encoded string
 }
 
 // AppendLiveTasks appends the unfinished tasks of c, which has Encoded, to tasks. It may run on any goroutine.
@@ -62,7 +62,7 @@ func (c *Change) AppendLiveTasks(tasks []EncodedTask) []EncodedTask {
 	encodedTasks := c.ScanTasks()
 	for _, task := range c.Tasks {
 		if encoded := encodedTasks.ScanNext(); task.New != nil {
-			tasks = append(tasks, EncodedTask{task.New.Id, task.New, slices.Clone(encoded)})
+			tasks = append(tasks, EncodedTask{task.New.Id, task.New, string(encoded)})
 		}
 	}
 	return tasks
@@ -98,7 +98,7 @@ func encodeTask(task *ledgerpb.Task) EncodedTask {
 	transaction := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}}
 	encodedTasks := FieldScanner{make([]byte, transaction.SizeVT()), transactionTasksField}
 	encodeTransaction(transaction, encodedTasks.Data)
-	return EncodedTask{task.Id, task, encodedTasks.ScanNext()}
+	return EncodedTask{task.Id, task, string(encodedTasks.ScanNext())}
 }
 
 // hasUnorderedEntries reports whether the generated code would encode task in map order.

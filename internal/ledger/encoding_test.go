@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -15,7 +14,7 @@ func TestEncodingDoesNotDependOnMapOrder(t *testing.T) {
 	for _, spec := range []*pb.Spec{{Labels: entries}, {Exec: &umbrav1.ExecJob{Env: entries}}} {
 		task := &pb.Task{Spec: spec}
 		for expected, count := encodeTask(task).encoded, 0; count < 100; count++ {
-			if actual := encodeTask(task).encoded; !bytes.Equal(actual, expected) {
+			if actual := encodeTask(task).encoded; actual != expected {
 				t.Fatalf("encoding = %x, expected %x as before", actual, expected)
 			}
 		}

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// PrefetchCount is the number of tasks whose records and cells fit in a core's own cache with room to spare.
-	PrefetchCount = 32
+	// PrefetchCount is the number of tasks that are prefetched together.
+	PrefetchCount = prefetch.ChunkLength
 	// prefetchedSteps of a timeline cover most changes. The processor foresees a longer scan by itself.
-	prefetchedSteps = 16
+	prefetchedSteps = 8
 )
 
 // PrefetchKeys holds the hashes under which the indexes have the tasks that are about to change.
@@ -36,26 +36,37 @@ func (k *PrefetchKeys) AddTask(task *ledgerpb.Task) {
 	k.Cells = append(k.Cells, hashindex.HashName(task.Cell))
 }
 
-// PrefetchTasks decodes the live tasks among ids, and adds them to keys. Each loop follows one level of pointers.
+// PrefetchTasks decodes the live tasks among ids, which are about to be replaced, and adds them to keys. Each loop follows one level of pointers.
 func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.Sink) {
+	s.tasks.evictUnreplaced()
 	hashes := make([]uint64, 0, PrefetchCount)
 	for _, id := range ids {
 		hashes = append(hashes, hashindex.HashNumber(id))
 	}
 	sink = s.tasks.byID.Prefetch(hashes)
-	records := make([][]byte, 0, PrefetchCount)
+	entries := make([]*taskEntry, 0, PrefetchCount)
 	for _, hash := range hashes {
 		if entry := s.tasks.byID.Find(hash, nil); entry != nil {
-			records = append(records, entry.encoded)
+			entries = append(entries, entry)
 		}
 	}
-	for _, record := range records {
-		sink += prefetch.Slice(record)
-	}
-	for _, id := range ids {
-		if task := s.tasks.get(id); task != nil {
-			keys.AddTask(task)
+	for _, entry := range entries {
+		if entry.decoded != nil {
+			sink += prefetch.Struct(entry.decoded)
+		} else {
+			sink += prefetch.String(entry.encoded)
 		}
+	}
+	for _, entry := range entries {
+		if task := entry.decoded; task != nil {
+			sink += prefetch.Struct(task.Spec) + prefetch.Struct(task.Decision) + prefetch.Slice(task.Reservation) + prefetch.String(task.RequestId)
+		}
+	}
+	for _, entry := range entries {
+		if entry.decoded == nil {
+			s.tasks.cacheUntilReplaced(entry)
+		}
+		keys.AddTask(entry.decoded)
 	}
 	return sink
 }
@@ -63,9 +74,9 @@ func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.S
 // PrefetchIndexes loads into the processor's caches the index entries and the cells under keys.
 func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
 	cells, sink := s.cells.Prefetch(keys.Cells, make([]*Cell, 0, PrefetchCount))
-	sink += s.tasks.byID.Prefetch(keys.IDs) + s.tasks.byRequest.Prefetch(keys.Requests)
+	sink += s.tasks.byID.Prefetch(keys.IDs) + s.tasks.byRequest.Prefetch(keys.Requests) + prefetch.Structs(cells)
 	for _, cell := range cells {
-		sink += cell.Timeline.Prefetch(prefetchedSteps) + prefetch.Slice(cell.taskIDs)
+		sink += cell.Timeline.Prefetch(prefetchedSteps)
 	}
 	return sink
 }

@@ -11,4 +11,4 @@ const (
 // IsReconciling reports whether the ledger adopts what the cells hold. Until
 // that ends, a task without an instance may get a checkpoint that was taken in
 // the lost part of the history, with however many copies it has.
-func (s *State) IsReconciling() bool { return s.Setting(ReconcilingKey) != nil }
+func (s *State) IsReconciling() bool { return s.isReconciling }

@@ -1,12 +1,7 @@
 package ledger
 
-import "encoding/binary"
-
 // SlotFenceKey is the setting, on any shard, that holds State.SlotFence as a varint.
 const SlotFenceKey = "slots/fence"
 
 // SlotFence returns the oldest version of the slot table by which a new request may reach this shard.
-func (s *State) SlotFence() uint64 {
-	version, _ := binary.Uvarint(s.Setting(SlotFenceKey).GetValue())
-	return version
-}
+func (s *State) SlotFence() uint64 { return s.slotFence }

@@ -44,6 +44,9 @@ type State struct {
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int
 	durableCellCount  int
+	// slotFence and isReconciling repeat the settings that every submission reads.
+	slotFence     uint64
+	isReconciling bool
 }
 
 // tenantKey is a name that is unique within a tenant.
@@ -82,6 +85,9 @@ func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {
 
 // TaskCount returns the number of unfinished tasks.
 func (s *State) TaskCount() int { return s.tasks.byID.Count() }
+
+// KeepsTasksDecoded reports whether a task's record stays in memory after Compact. If not, it may come from an arena.
+func (s *State) KeepsTasksDecoded() bool { return s.tasks.fitsInCache() }
 
 // Tasks returns the unfinished tasks in order of id. It decodes and sorts them on each call.
 func (s *State) Tasks() []*ledgerpb.Task {

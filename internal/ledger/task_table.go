@@ -3,7 +3,9 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"unsafe"
 
+	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -26,11 +28,14 @@ type taskTable struct {
 	evictedPartition int
 	// pendingEvictions counts the partitions that may have records that compact kept.
 	pendingEvictions int
+	// arenaIDs are the cached tasks that were decoded into parts.
+	parts    arena.Arena[taskParts]
+	arenaIDs []uint64
 }
 
 // taskEntry is only decoded from put until compact, and otherwise decoded only while it is in the cache.
 type taskEntry struct {
-	encoded []byte
+	encoded string
 	decoded *ledgerpb.Task
 }
 
@@ -50,14 +55,39 @@ func (t *taskTable) get(id uint64) *ledgerpb.Task {
 		return nil
 	}
 	if entry.decoded == nil {
-		for t.decodedCount >= maxDecodedTasks {
-			t.evictPartition()
-		}
-		entry.decoded = decodeTask(entry.encoded)
-		t.decodedCount++
+		t.cacheEntry(entry, &taskParts{})
 	}
 	return entry.decoded
 }
+
+func (t *taskTable) cacheEntry(entry *taskEntry, parts *taskParts) {
+	for t.decodedCount >= maxDecodedTasks {
+		t.evictPartition()
+	}
+	entry.decoded = parts.decodeTask(entry.encoded)
+	t.decodedCount++
+}
+
+// cacheUntilReplaced caches an entry that is about to be replaced. If it is not, evictUnreplaced frees its block of the arena.
+func (t *taskTable) cacheUntilReplaced(entry *taskEntry) {
+	if t.fitsInCache() {
+		t.cacheEntry(entry, &taskParts{})
+		return
+	}
+	t.cacheEntry(entry, t.parts.New())
+	t.arenaIDs = append(t.arenaIDs, entry.decoded.Id)
+}
+
+func (t *taskTable) evictUnreplaced() {
+	for _, id := range t.arenaIDs {
+		if entry := t.findEntry(id); entry != nil {
+			t.evictEntry(entry)
+		}
+	}
+	t.arenaIDs = t.arenaIDs[:0]
+}
+
+func (t *taskTable) fitsInCache() bool { return t.byID.Count() <= maxDecodedTasks }
 
 // peek is get for a task that is unlikely to be read again.
 func (t *taskTable) peek(id uint64) *ledgerpb.Task {
@@ -68,7 +98,7 @@ func (t *taskTable) peek(id uint64) *ledgerpb.Task {
 	case entry.decoded != nil:
 		return entry.decoded
 	}
-	return decodeTask(entry.encoded)
+	return new(taskParts).decodeTask(entry.encoded)
 }
 
 func (t *taskTable) evictPartition() {
@@ -79,7 +109,7 @@ func (t *taskTable) evictPartition() {
 }
 
 func (t *taskTable) evictEntry(entry *taskEntry) {
-	if entry.decoded != nil && entry.encoded != nil {
+	if entry.decoded != nil && entry.encoded != "" {
 		entry.decoded = nil
 		t.decodedCount--
 	}
@@ -114,10 +144,10 @@ func (t *taskTable) put(task *ledgerpb.Task) {
 // from decoding them all. A table that outgrows the cache empties it once.
 func (t *taskTable) compact(live EncodedTask) {
 	entry := t.findEntry(live.id)
-	if entry == nil || entry.decoded != live.task || entry.encoded != nil {
+	if entry == nil || entry.decoded != live.task || entry.encoded != "" {
 		return
 	}
-	if entry.encoded = live.encoded; t.byID.Count() <= maxDecodedTasks {
+	if entry.encoded = live.encoded; t.fitsInCache() {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
 		return
@@ -146,17 +176,19 @@ func (t *taskTable) listIDs() []uint64 {
 	return ids
 }
 
-// decodeTask allocates the parts that every unfinished task has together.
-func decodeTask(encoded []byte) *ledgerpb.Task {
-	parts := &struct {
-		task     ledgerpb.Task
-		spec     ledgerpb.Spec
-		decision ledgerpb.Decision
-		segments [1]*ledgerpb.Segment
-	}{}
-	parts.task.Spec, parts.task.Decision, parts.task.Reservation = &parts.spec, &parts.decision, parts.segments[:0]
-	if err := parts.task.UnmarshalVT(encoded); err != nil {
+// taskParts has room for the parts that every unfinished task has.
+type taskParts struct {
+	task     ledgerpb.Task
+	spec     ledgerpb.Spec
+	decision ledgerpb.Decision
+	segments [1]*ledgerpb.Segment
+}
+
+// decodeTask decodes into p, which is zero. The task's strings share encoded.
+func (p *taskParts) decodeTask(encoded string) *ledgerpb.Task {
+	p.task.Spec, p.task.Decision, p.task.Reservation = &p.spec, &p.decision, p.segments[:0]
+	if err := p.task.UnmarshalVTUnsafe(unsafe.Slice(unsafe.StringData(encoded), len(encoded))); err != nil {
 		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
 	}
-	return &parts.task
+	return &p.task
 }

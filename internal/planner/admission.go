@@ -15,11 +15,14 @@ const maxWork = 1e18
 // maxSuggestionHorizon is how many milliseconds ahead a suggested deadline may lie.
 const maxSuggestionHorizon = 30 * 24 * 3_600_000
 
-func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Task {
-	return &ledgerpb.Task{
-		Id: p.state.Sequence() + 1, Tenant: command.Tenant, RequestId: command.RequestId, Spec: command.Spec,
-		Revision: 1, Status: ledgerpb.Status_STATUS_PENDING, SubmittedAt: now,
-	}
+// newTask returns the first record of a request, and a result that holds it.
+func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb.Task, *ledgerpb.Result) {
+	block := allocateBlock(p.state, &p.submissions)
+	task := &block.task
+	task.Id, task.Tenant, task.RequestId, task.Spec = p.state.Sequence()+1, command.Tenant, command.RequestId, command.Spec
+	task.Revision, task.Status, task.SubmittedAt = 1, ledgerpb.Status_STATUS_PENDING, now
+	block.result.Task = task
+	return task, &block.result
 }
 
 // submitTask commits the first decision of a request, or returns the task that an earlier submission created.
@@ -50,20 +53,20 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
 			command.Tenant, owner.liveTasks, owner.countQuotaTasks(), limit)
 	}
-	task := p.newTask(now, command)
+	task, result := p.newTask(now, command)
 	displaced := p.admitTask(now, task, owner)
 	if command.OverflowTo != nil && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
 		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
-	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+	return p.commitResult(p.newTransaction(now, append(displaced, task)...), result)
 }
 
 // forwardTask commits a pointer to the shard that decides the request.
 func (p *Planner) forwardTask(now int64, command *ledgerpb.SubmitCommand, shard uint32) *ledgerpb.Result {
-	pointer := p.newTask(now, command)
+	pointer, result := p.newTask(now, command)
 	pointer.Status, pointer.OwnerShard, pointer.FinishedAt = ledgerpb.Status_STATUS_FORWARDED, shard, now
-	return p.commitResult(p.newTransaction(now, pointer), &ledgerpb.Result{Task: pointer})
+	return p.commitResult(p.newTransaction(now, pointer), result)
 }
 
 // admitTask decides task, a new record that is pending and has no reservation.
@@ -179,10 +182,10 @@ func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, why cause) {
 
 // planTask returns the decision that a submission would get now.
 func (p *Planner) planTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
-	task := p.newTask(now, command)
+	task, result := p.newTask(now, command)
 	p.admitTask(now, task, p.getTenant(command.Tenant))
 	p.addSuggestions(now, task)
-	return &ledgerpb.Result{Task: task}
+	return result
 }
 
 // explainTask returns the task with its present outlook in place of its decision.

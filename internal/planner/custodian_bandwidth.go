@@ -146,7 +146,7 @@ func (c *custodian) estimateTransferTime(cellName string, byteCount int64) int64
 // estimateStagingTime returns the milliseconds that cell needs to receive the
 // task's inputs and checkpoint before a new instance can start there.
 func (c *custodian) estimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {
-	name := cell.Record.Name
+	name := cell.Name
 	if ledger.IsStarted(task) && task.Cell == name {
 		return 0
 	}

@@ -32,8 +32,10 @@ func findShortfall(budget *timeline.Timeline, start int64, task *ledgerpb.Task) 
 	spec := task.Spec
 	end := start + timeline.DivideUp(computeRemainingWork(start, task), spec.Power) + getPaddingTime(spec)
 	freePower := int64(Never)
-	for index, step := range budget.Steps(start) {
-		free := step.Free()
+	steps := budget.Steps(start)
+	for index := range steps {
+		step := &steps[index]
+		free := step.Limit.Minus(step.Reserved)
 		switch {
 		case index > 0 && step.Start >= end:
 			return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, spec.Power, freePower}

@@ -16,6 +16,9 @@ const freeWindow = 1_000
 // rankedSteps is about how many steps of a busy cell lie within freeWindow.
 const rankedSteps = 24
 
+// On a cell with minBusyTasks, another exit is usually near.
+const minBusyTasks = 16
+
 // minLargePercent of the requested power must be in large tasks before cells are kept empty for them.
 const minLargePercent = 2
 
@@ -53,19 +56,16 @@ type pool struct {
 // cellEntry is a cell with what the planner derives for it.
 type cellEntry struct {
 	*ledger.Cell
+	taskFields
 	// name, isSchedulable and validUntil repeat the record, which is rarely in the CPU's cache.
 	// validUntil is Never unless stale telemetry would lower the limits.
-	name                  string
-	validUntil            int64
-	isSchedulable         bool
-	platform              *pool
-	positions             [levelCount]position
-	heapKey               int64
-	heapIndex             int32
-	isUnranked, isChanged bool
-	isRemoved             bool
-	// slowedIDs holds the started tasks with less than full power or too short a profile.
-	slowedIDs ledger.IDSet
+	name          string
+	validUntil    int64
+	isSchedulable bool
+	positions     [levelCount]position
+	heapKey       int64
+	heapIndex     int32
+	isRemoved     bool
 	// countedPower is the cell's term of fleet.power.
 	countedPower  int64
 	criticalPower int64
@@ -86,6 +86,16 @@ type cellEntry struct {
 	sampledAt uint64
 	cut       cutHistory
 	rating    rating
+}
+
+// taskFields are the fields of a cellEntry that each start and exit uses. They fit in one cache line.
+type taskFields struct {
+	platform              *pool
+	isUnranked, isChanged bool
+	// slowedIDs holds the started tasks with less than full power or too short a profile.
+	slowedIDs ledger.IDSet
+	// rankTolerance is how much more load exits may free before the cell is ranked again.
+	rankTolerance int64
 }
 
 func newFleet() fleet {
@@ -109,7 +119,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	record := cell.Record
 	entry := f.cells.Get(record.Name)
 	if entry == nil {
-		entry = &cellEntry{Cell: cell, name: cell.Name, platform: f.getOrAddPlatform(record.Platform), heapIndex: -1}
+		entry = &cellEntry{Cell: cell, name: cell.Name, taskFields: taskFields{platform: f.getOrAddPlatform(record.Platform)}, heapIndex: -1}
 		f.cells.Put(cell.Name, entry)
 		f.all.members = append(f.all.members, entry)
 		entry.ordinal = len(entry.platform.members)
@@ -142,6 +152,31 @@ func (f *fleet) removeCell(name string) {
 func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
 	f.countTask(old, -1)
 	f.countTask(task, 1)
+	if task != nil || !f.absorbExit(old) {
+		f.markCellsOf(old)
+		f.markCellsOf(task)
+	}
+}
+
+// absorbExit reports whether the end of task needs neither a visit nor a new rank of its cell: in a
+// large fleet, the cell is busy, nothing waits for it, and its rank is still about a bucket from exact.
+func (f *fleet) absorbExit(task *ledgerpb.Task) bool {
+	if len(f.all.members) < minBurstCellCount || !ledger.IsStarted(task) || task.Move != nil || f.all.queues.hasWaiters() {
+		return false
+	}
+	cell := f.cells.Get(task.Cell)
+	cell.rankTolerance -= max(task.Spec.Power, task.Spec.Heat)
+	return cell.rankTolerance > 0 && cell.TaskCount() >= minBusyTasks && len(cell.slowedIDs) == 0 && !cell.platform.queues.hasWaiters()
+}
+
+// markCellsOf marks the cell and the move target of task, which may be nil.
+func (f *fleet) markCellsOf(task *ledgerpb.Task) {
+	if name := task.GetCell(); name != "" {
+		f.markChanged(f.cells.Get(name))
+	}
+	if name := task.GetMove().GetTarget(); name != "" {
+		f.markChanged(f.cells.Get(name))
+	}
 }
 
 func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
@@ -152,10 +187,6 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		return
 	}
 	cell := f.cells.Get(task.Cell)
-	f.markChanged(cell)
-	if target := task.Move.GetTarget(); target != "" {
-		f.markChanged(f.cells.Get(target))
-	}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power
 	}
@@ -213,7 +244,7 @@ func (f *fleet) rankCells(now int64) {
 
 func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	f.power -= cell.countedPower
-	cell.countedPower = 0
+	cell.countedPower, cell.rankTolerance = 0, 0
 	if !cell.isSchedulable {
 		f.all.byFreeLoad.remove(cell)
 		cell.platform.byFreeLoad.remove(cell)
@@ -226,6 +257,7 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	if cell.TaskCount() >= ledger.MaxTasksPerCell {
 		key = 0
 	}
+	cell.rankTolerance = key / bucketsPerOctave
 	f.all.byFreeLoad.put(cell, key)
 	cell.platform.byFreeLoad.put(cell, key)
 }

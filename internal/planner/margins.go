@@ -44,9 +44,11 @@ type margins struct {
 
 func newMargins() margins { return margins{burstSizes: map[burstKey]*[sizeClassCount]int32{}} }
 
-type burstKey struct {
-	deadlineSecond int64
-	dataClass      int
+// burstKey packs a deadline's second and a data class, because a map hashes an integer fastest.
+type burstKey int64
+
+func makeBurstKey(spec *ledgerpb.Spec, dataClass int) burstKey {
+	return burstKey(spec.Deadline/1000*2 + int64(dataClass))
 }
 
 // delayEstimate follows the 90th percentile of a delay, in microseconds. A sample
@@ -91,7 +93,7 @@ func (m *margins) replaceTask(old, task *ledgerpb.Task) {
 }
 
 func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
-	key := burstKey{spec.Deadline / 1000, getDataClass(spec)}
+	key := makeBurstKey(spec, getDataClass(spec))
 	counts := m.burstSizes[key]
 	if counts == nil {
 		counts = new([sizeClassCount]int32)
@@ -133,7 +135,7 @@ func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
 
 // countBurst returns how many exits of the data class may queue ahead of that of a job with spec.
 func (m *margins) countBurst(spec *ledgerpb.Spec, dataClass int) (burstSize int64) {
-	counts := m.burstSizes[burstKey{spec.Deadline / 1000, dataClass}]
+	counts := m.burstSizes[makeBurstKey(spec, dataClass)]
 	if counts == nil {
 		return 0
 	}

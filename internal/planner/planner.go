@@ -49,6 +49,8 @@ type Planner struct {
 	errs    []error
 
 	transactions arena.Arena[transactionBlock]
+	submissions  arena.Arena[submissionBlock]
+	exits        arena.Arena[exitBlock]
 }
 
 // transactionBlock is a transaction with room for the one task that most have.
@@ -130,9 +132,16 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 
 // PrefetchIndexes loads into the processor's caches the cells and the tenants under keys.
 func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) prefetch.Sink {
-	_, cellSink := p.fleet.cells.Prefetch(keys.Cells, make([]*cellEntry, 0, ledger.PrefetchCount))
-	_, tenantSink := p.tenants.byName.Prefetch(keys.Tenants, make([]*tenant, 0, ledger.PrefetchCount))
-	return cellSink + tenantSink
+	cells, cellSink := p.fleet.cells.Prefetch(keys.Cells, make([]*cellEntry, 0, ledger.PrefetchCount))
+	tenants, sink := p.tenants.byName.Prefetch(keys.Tenants, make([]*tenant, 0, ledger.PrefetchCount))
+	for _, cell := range cells {
+		sink += prefetch.Struct(&cell.taskFields)
+	}
+	sink += cellSink + prefetch.Structs(tenants)
+	for _, cell := range cells {
+		sink += prefetch.Struct(&cell.platform.queues.counts)
+	}
+	return sink
 }
 
 // BecomeLeader restarts the timers that are not in the ledger. The caller has

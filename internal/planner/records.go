@@ -1,22 +1,50 @@
 package planner
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"github.com/kobalt-orbital/umbra/internal/arena"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// submissionBlock and exitBlock hold what every task allocates when it is decided and when it exits.
+type (
+	submissionBlock struct {
+		task   ledgerpb.Task
+		result ledgerpb.Result
+	}
+	exitBlock struct {
+		task     ledgerpb.Task
+		exitCode int32
+	}
+)
+
+// allocateBlock uses blocks, unless the ledger would keep a task, and with it all its neighbors.
+func allocateBlock[B any](state *ledger.State, blocks *arena.Arena[B]) *B {
+	if state.KeepsTasksDecoded() {
+		return new(B)
+	}
+	return blocks.New()
+}
 
 // copyTask returns the next revision of task. It shares nested messages and
 // slices with task, so a caller replaces those instead of modifying them.
 func copyTask(task *ledgerpb.Task) *ledgerpb.Task {
-	return &ledgerpb.Task{
-		Id: task.Id, Tenant: task.Tenant, RequestId: task.RequestId, Spec: task.Spec,
-		Revision: task.Revision + 1, Status: task.Status, Decision: task.Decision,
-		Cell: task.Cell, Epoch: task.Epoch, Reservation: task.Reservation,
-		WorkDone: task.WorkDone, WorkTime: task.WorkTime, ExtraWork: task.ExtraWork,
-		CheckpointInterval: task.CheckpointInterval, Checkpoint: task.Checkpoint,
-		Move: task.Move, MoveCount: task.MoveCount, FailedAttempts: task.FailedAttempts,
-		Approved: task.Approved, SubmittedAt: task.SubmittedAt, StartedAt: task.StartedAt,
-		FinishedAt: task.FinishedAt, ExitCode: task.ExitCode, Failure: task.Failure,
-		DiscardedWork: task.DiscardedWork, TransferredBytes: task.TransferredBytes,
-		OwnerShard: task.OwnerShard,
-	}
+	return copyTaskTo(&ledgerpb.Task{}, task)
+}
+
+// copyTaskTo is copyTask into next, which is zero.
+func copyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
+	next.Id, next.Tenant, next.RequestId, next.Spec = task.Id, task.Tenant, task.RequestId, task.Spec
+	next.Revision, next.Status, next.Decision = task.Revision+1, task.Status, task.Decision
+	next.Cell, next.Epoch, next.Reservation = task.Cell, task.Epoch, task.Reservation
+	next.WorkDone, next.WorkTime, next.ExtraWork = task.WorkDone, task.WorkTime, task.ExtraWork
+	next.CheckpointInterval, next.Checkpoint = task.CheckpointInterval, task.Checkpoint
+	next.Move, next.MoveCount, next.FailedAttempts = task.Move, task.MoveCount, task.FailedAttempts
+	next.Approved, next.SubmittedAt, next.StartedAt = task.Approved, task.SubmittedAt, task.StartedAt
+	next.FinishedAt, next.ExitCode, next.Failure = task.FinishedAt, task.ExitCode, task.Failure
+	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
+	next.OwnerShard = task.OwnerShard
+	return next
 }
 
 // copyCell returns a shallow copy of cell.

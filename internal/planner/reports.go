@@ -72,13 +72,14 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal != nil {
 		return refusal
 	}
-	task := copyTask(old)
+	block := allocateBlock(p.state, &p.exits)
+	task := copyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.newTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
 	if !report.Interrupted {
-		task.ExitCode, task.Failure = new(report.ExitCode), report.Failure
+		block.exitCode, task.ExitCode, task.Failure = report.ExitCode, &block.exitCode, report.Failure
 		if report.ExitCode != 0 || report.Failure != "" {
 			status = ledgerpb.Status_STATUS_FAILED
 			task.FailedAttempts++

@@ -7,6 +7,9 @@ package prefetch
 
 import "unsafe"
 
+// ChunkLength is the number of tasks whose records and cells fit in a core's own cache with room to spare.
+const ChunkLength = 32
+
 const cacheLineBytes = 64
 
 // Sink accumulates the bytes read, which keeps the compiler from removing the loads.
@@ -18,6 +21,14 @@ func Struct[T any](pointer *T) Sink {
 		return 0
 	}
 	return readLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
+}
+
+// Structs is Struct for each of pointers.
+func Structs[T any](pointers []*T) (sink Sink) {
+	for _, pointer := range pointers {
+		sink += Struct(pointer)
+	}
+	return sink
 }
 
 // Slice reads each cache line of the elements.

@@ -111,9 +111,7 @@ func (c *Core) runQueue(class commandClass) error {
 			c.refuseOverdue(class, now)
 			break
 		}
-		for chunk = chunk[:0]; len(chunk) < class.getLimits().chunkSize && queue.length > 0; {
-			chunk = append(chunk, queue.pop())
-		}
+		chunk = queue.popChunk(chunk[:0:class.getLimits().chunkSize])
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
 		}

@@ -13,8 +13,10 @@ import (
 func (c *Core) prefetchCommands(chunk []*queuedCommand) {
 	keys, taskIDs := &c.prefetchKeys, make([]uint64, 0, ledger.PrefetchCount)
 	var sink prefetch.Sink
+	for _, queued := range chunk {
+		sink += prefetch.Struct(&queued.command.Kind)
+	}
 	for index, queued := range chunk {
-		sink += prefetch.Struct(queued.command)
 		if queued.hasRequestKey {
 			keys.AddRequest(c.state.Sequence()+1+uint64(index), queued.tenantHash, queued.requestHash)
 		} else if queued.taskID != 0 {
@@ -34,20 +36,21 @@ func (c *Core) prefetchCommands(chunk []*queuedCommand) {
 	c.prefetchIndexes(taskIDs)
 }
 
-func prefetchSubmits(submits []*ledgerpb.SubmitCommand) (sink prefetch.Sink) {
-	for _, submit := range submits {
-		sink += prefetch.Struct(submit)
-	}
+func prefetchSubmits(submits []*ledgerpb.SubmitCommand) prefetch.Sink {
+	sink := prefetch.Structs(submits)
 	for _, submit := range submits {
 		sink += prefetch.Struct(submit.Spec) + prefetch.String(submit.Tenant) + prefetch.String(submit.RequestId)
+	}
+	for _, submit := range submits {
+		if platforms := submit.Spec.GetPlatforms(); len(platforms) > 0 {
+			sink += prefetch.String(platforms[0])
+		}
 	}
 	return sink
 }
 
-func prefetchReports(reports []*ledgerpb.Report) (sink prefetch.Sink) {
-	for _, report := range reports {
-		sink += prefetch.Struct(report)
-	}
+func prefetchReports(reports []*ledgerpb.Report) prefetch.Sink {
+	sink := prefetch.Structs(reports)
 	for _, report := range reports {
 		sink += prefetch.Struct(report.GetExit()) + prefetch.String(report.GetCell())
 	}
@@ -75,9 +78,7 @@ func (c *Core) prefetchTransactions(chunk []*ledgerpb.Transaction) {
 
 // prefetchTasks loads what adding tasks to the ledger will read.
 func (c *Core) prefetchTasks(tasks []*ledgerpb.Task) {
-	for _, task := range tasks {
-		c.prefetchSink += prefetch.Struct(task)
-	}
+	c.prefetchSink += prefetch.Structs(tasks)
 	for _, task := range tasks {
 		c.prefetchSink += prefetch.Struct(task.Spec) + prefetch.Struct(task.Decision) + prefetch.String(task.RequestId)
 	}
@@ -97,10 +98,7 @@ func (c *Core) prefetchIndexes(taskIDs []uint64) {
 
 // prefetchChanges loads what publishing the next changes will read.
 func (p *publisher) prefetchChanges(chunk []*ledger.Change) {
-	var sink prefetch.Sink
-	for _, change := range chunk {
-		sink += prefetch.Struct(change)
-	}
+	sink := prefetch.Structs(chunk)
 	tasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, change := range chunk {
 		if len(change.Tasks) > 0 {
@@ -108,9 +106,7 @@ func (p *publisher) prefetchChanges(chunk []*ledger.Change) {
 			sink += prefetch.Sink(change.Transaction.Sequence) + prefetch.Sink(len(change.Transaction.Cells))
 		}
 	}
-	for _, task := range tasks {
-		sink += prefetch.Struct(task)
-	}
+	sink += prefetch.Structs(tasks)
 	for _, task := range tasks {
 		sink += prefetch.String(task.Cell)
 	}
@@ -118,6 +114,6 @@ func (p *publisher) prefetchChanges(chunk []*ledger.Change) {
 	for _, task := range tasks {
 		hashes = append(hashes, hashindex.HashName(task.Cell))
 	}
-	_, cellSink := p.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
-	p.prefetchSink = sink + cellSink
+	cells, cellSink := p.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
+	p.prefetchSink = sink + cellSink + prefetch.Structs(cells)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // commandClass is a command's precedence. Each Step serves the classes in this
@@ -44,7 +45,7 @@ func (c commandClass) getLimits() classLimits {
 	case classRegistration:
 		return classLimits{1 << 18, time.Millisecond / 2, 8, 1 << 14, 32 << 20}
 	default:
-		return classLimits{1 << 15, time.Millisecond, ledger.PrefetchCount, 1 << 13, 16 << 20}
+		return classLimits{1 << 15, time.Millisecond, 16, 1 << 13, 16 << 20}
 	}
 }
 
@@ -75,8 +76,9 @@ type commandQueue struct {
 	capacity int
 	length   int
 	// byTenant is indexed by queuedCommand.tenantHash, and rotation holds the first command of each tenant.
-	byTenant hashindex.Table[tenantQueue]
-	rotation fifo[*queuedCommand]
+	byTenant     hashindex.Table[tenantQueue]
+	rotation     fifo[*queuedCommand]
+	prefetchSink prefetch.Sink
 }
 
 // tenantQueue is a nonempty list of commands, linked by queuedCommand.next.
@@ -103,6 +105,21 @@ func (q *commandQueue) push(command *queuedCommand) bool {
 
 // peek returns the command that pop would.
 func (q *commandQueue) peek() *queuedCommand { return q.rotation.list()[0] }
+
+// popChunk fills chunk, up to its capacity, with the next commands.
+func (q *commandQueue) popChunk(chunk []*queuedCommand) []*queuedCommand {
+	// Commands that have waited are in no cache.
+	heads, hashes := q.rotation.list()[:min(cap(chunk), q.rotation.count())], make([]uint64, 0, ledger.PrefetchCount)
+	q.prefetchSink = prefetch.Structs(heads)
+	for _, head := range heads {
+		hashes = append(hashes, head.tenantHash)
+	}
+	q.prefetchSink += q.byTenant.Prefetch(hashes)
+	for len(chunk) < cap(chunk) && q.length > 0 {
+		chunk = append(chunk, q.pop())
+	}
+	return chunk
+}
 
 // pop requires a nonempty queue.
 func (q *commandQueue) pop() *queuedCommand {

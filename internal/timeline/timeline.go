@@ -204,11 +204,9 @@ func (t *Timeline) FindOvercommit(from int64) (Step, bool) {
 func (t *Timeline) MinimumFree(start, end int64) Load {
 	steps := t.Steps(start)
 	free := steps[0].Free()
-	for _, step := range steps[1:] {
-		if step.Start >= end {
-			break
-		}
-		free = Load{min(free.Power, step.Free().Power), min(free.Heat, step.Free().Heat)}
+	for index := 1; index < len(steps) && steps[index].Start < end; index++ {
+		stepFree := steps[index].Limit.Minus(steps[index].Reserved)
+		free = Load{min(free.Power, stepFree.Power), min(free.Heat, stepFree.Heat)}
 	}
 	return free
 }
