@@ -60,3 +60,9 @@ a TLS stream is slower still, so splicing was not tried.
 Secular J2 with a cylindrical shadow is within 9.3 s of all 28 transitions of the GMAT reference, against a 90 s
 ramp, so SGP4 was not written. One test was wrong at first: it expected a dawn-dusk orbit to have no eclipse in any
 season, and the model found the real ones around the June solstice.
+
+## A simulator that is late
+
+On an overloaded host a wave had reservations 3 W above "the simulator's limit" in a rising ramp. The ledger had followed the
+forecast, and the simulator had taken its sample more than 200 ms late, so the record showed a limit that the model never had.
+It now records each missed change with its own time, before any later draw of that cell. A late cut is dated earlier too, which is stricter.

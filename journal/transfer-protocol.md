@@ -114,6 +114,19 @@ carries 4 KiB without credit, about what the handshake did. The sync of the stor
 
 The small offer, the shared holders and the overlapped sync were not measured alone.
 
-The pool has a cost in the simulator. Each idle connection holds two of the proxy's descriptors for up to 3 minutes,
-which is about four a cell. A run of 6,400 cells exhausted a limit of 20,000. Such a run needs a higher limit or
-`--direct-transfers`.
+### The pool's descriptors
+
+Each cell kept up to 64 dialed connections for 3 minutes, and any number of accepted ones. Each also held two of the proxy's
+descriptors. A run of 6,400 cells exhausted a limit of 20,000 and left 1,486 results uncommitted: the retries failed until the idle connections expired.
+
+A shorter idle timeout only moves the fleet size at which that happens. So each holder of descriptors now bounds its own. An agent
+process has one pool for all its cells and both ends, of a quarter of `RLIMIT_NOFILE`. The proxy relays with at most half of its
+descriptors; when full it closes the connections that have been silent for longer than a heartbeat, and makes new ones wait. A dialer already
+repeated a push on a connection that turned out closed.
+
+The wave on 640 cells in 20 processes, seed 3, under `ulimit -n 1500`. Both builds ran at once on an overloaded host, so only the counts mean anything:
+
+| | Simulator's peak descriptors | "too many open files" | Failed replications | Stuck tasks |
+| --- | --- | --- | --- | --- |
+| Before | 1,500 | 411 | 8,052 | 1,046 |
+| After | 786 | 0 | 0 | 0 |

@@ -110,7 +110,7 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 		if !ok {
 			return status.Errorf(codes.InvalidArgument, "draws: cell %q is not attached to this stream", draw.Cell)
 		}
-		cell := &s.cells[cellIndex]
+		cell := s.catchUpCell(cellIndex, now)
 		if cell.session == session && (cell.jobPowerMilliwatts != draw.JobPowerMilliwatts || cell.jobHeatMilliwatts != draw.JobHeatMilliwatts) {
 			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = draw.JobPowerMilliwatts, draw.JobHeatMilliwatts
 			s.recordSample(cell, now)
@@ -142,7 +142,7 @@ func (s *Simulator) closeSession(session *session) {
 }
 
 func (s *Simulator) setSession(cellIndex int, session *session, now time.Time) {
-	cell := &s.cells[cellIndex]
+	cell := s.catchUpCell(cellIndex, now)
 	if cell.session != session {
 		cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = 0, 0
 	}

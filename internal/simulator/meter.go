@@ -84,7 +84,7 @@ func (s *Simulator) meterTransfers(now time.Time, elapsed time.Duration) {
 		}
 		// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
 		heatMilliwatts := 1000 * int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))
-		if cell := &s.cells[cellIndex]; heatMilliwatts != cell.transferHeatMilliwatts {
+		if cell := s.catchUpCell(cellIndex, now); heatMilliwatts != cell.transferHeatMilliwatts {
 			cell.transferHeatMilliwatts = heatMilliwatts
 			s.recordSample(cell, now)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -47,6 +48,21 @@ func TestPublishedForecastNeverExceedsTheSensedLimit(t *testing.T) {
 		if sensed := s.cells[0].limits; published[0].PowerMilliwatts > sensed.PowerMilliwatts {
 			t.Fatalf("at %v the forecast is %v, above the sensed %v", now.Sub(s.startTime), published[0], sensed)
 		}
+	}
+}
+
+func TestRiseDuringStallIsSampledAtItsOwnTime(t *testing.T) {
+	s, err := New(Config{Fleet: scenario.NewFleet(1, 1), DataDirectory: t.TempDir()})
+	requireNoError(t, err)
+	requireNoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{Header: scenario.Header{At: 60}, Targets: []string{"p0"}, PowerFactor: new(2.0)}}))
+	riseTime := s.startTime.Add(time.Minute)
+	s.advance(riseTime.Add(-time.Second))
+	observer := s.addObserver(&umbrav1.ObserveRequest{})
+
+	s.setSession(0, nil, riseTime.Add(3*time.Second))
+
+	if sample := observer.responses[0].Samples[1]; sample.PowerLimitMilliwatts != 4000_000 || sample.TimeUnixNanos != riseTime.UnixNano() {
+		t.Errorf("first sample after the stall = %v, expected 4000 W at %d", sample, riseTime.UnixNano())
 	}
 }
 

@@ -23,6 +23,8 @@ import (
 const (
 	// rampInterval is how often a sensor reports a limit that is ramping.
 	rampInterval = 500 * time.Millisecond
+	// maxMissedChanges covers a stall of several seconds in a ramp, and bounds the work of catching up.
+	maxMissedChanges = 16
 	// DefaultValidity outlasts a lost quorum of a few minutes, and at 64,000
 	// cells costs 640 refreshed cells a second.
 	DefaultValidity = 5 * time.Minute
@@ -218,14 +220,30 @@ func (s *Simulator) invalidateForecast(cellIndex int) {
 
 // advance brings every platform that is due up to now, and returns when the next one is due.
 func (s *Simulator) advance(now time.Time) time.Time {
-	elapsed, wakeTime := now.Sub(s.startTime), scenario.Never
+	wakeTime := scenario.Never
 	for platformIndex := range s.platforms {
-		if s.platforms[platformIndex].wakeTime <= elapsed {
-			s.advancePlatform(platformIndex, now)
-		}
+		s.catchUpPlatform(platformIndex, now)
 		wakeTime = min(wakeTime, s.platforms[platformIndex].wakeTime)
 	}
 	return s.startTime.Add(wakeTime)
+}
+
+// catchUpPlatform advances a platform that is due. Hardware does not wait for this
+// process, so after a stall each missed change is recorded with its own time.
+func (s *Simulator) catchUpPlatform(platformIndex int, now time.Time) {
+	platform, elapsed := &s.platforms[platformIndex], now.Sub(s.startTime)
+	for count := 0; count < maxMissedChanges && platform.wakeTime != -scenario.Never && platform.wakeTime <= elapsed-riseDelay; count++ {
+		s.advancePlatform(platformIndex, s.startTime.Add(platform.wakeTime))
+	}
+	if platform.wakeTime <= elapsed {
+		s.advancePlatform(platformIndex, now)
+	}
+}
+
+// catchUpCell returns a cell whose meters may record a change at now, which keeps its samples in order.
+func (s *Simulator) catchUpCell(cellIndex int, now time.Time) *cell {
+	s.catchUpPlatform(cellIndex/s.config.Fleet.CellsPerPlatform, now)
+	return &s.cells[cellIndex]
 }
 
 func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {

@@ -44,10 +44,10 @@ func (t *thermalState) derate(limits scenario.Limits) scenario.Limits {
 	return limits
 }
 
-func (s *Simulator) updateThermalStates(_ time.Time, elapsed time.Duration) {
+func (s *Simulator) updateThermalStates(now time.Time, elapsed time.Duration) {
 	modelElapsed := time.Duration(float64(elapsed) * s.config.Fleet.Orbits.GetTimeScale())
 	for cellIndex := range s.cells {
-		cell := &s.cells[cellIndex]
+		cell := s.catchUpCell(cellIndex, now)
 		_, heatMilliwatts := s.meterCell(cell)
 		load := float64(heatMilliwatts) / 1000 / s.config.Fleet.CellHeatWatts
 		if !cell.isInShadow {
