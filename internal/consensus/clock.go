@@ -82,10 +82,12 @@ func (n *Node) checkClock(now Instant) {
 // Now returns the time that a majority has vouched for. On a ready leader it is always
 // such a time, whatever the local wall clock does. It can step back by as much as the
 // majority's clocks do, and between leaders by up to a second.
-func (n *Node) Now() time.Time {
-	now := n.config.Clock()
-	if n.clock.origin == 0 {
+func (n *Node) Now() time.Time { return computeTime(n.clock.origin, n.config.Clock()) }
+
+// computeTime returns the time of the clock with origin, or of the wall clock while origin is 0.
+func computeTime(origin int64, now Instant) time.Time {
+	if origin == 0 {
 		return time.Unix(0, now.WallUnixNanoseconds)
 	}
-	return time.Unix(0, n.clock.origin+int64(now.Monotonic))
+	return time.Unix(0, origin+int64(now.Monotonic))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
@@ -48,6 +49,8 @@ type Group struct {
 	compactions chan *Write
 	// stagingMutex admits one incoming snapshot at a time.
 	stagingMutex sync.Mutex
+	// clockOrigin repeats the node's, so that a reader of the clock never waits for mutex.
+	clockOrigin atomic.Int64
 
 	mutex    sync.Mutex
 	node     *Node
@@ -103,6 +106,7 @@ func (g *Group) update(change func(*Node)) {
 		return
 	}
 	change(g.node)
+	g.clockOrigin.Store(g.node.clock.origin)
 	// The goroutine that is woken last runs next on this thread, without waiting for
 	// another. A follower's sync ends after the leader's, so messages beat the write.
 	if g.node.HasWrite() {
@@ -218,7 +222,7 @@ func (g *Group) ReportDurable(index uint64) {
 func (g *Group) ReportSnapshotInstalled() { g.update((*Node).ReportSnapshotInstalled) }
 
 // Now is [Node.Now].
-func (g *Group) Now() time.Time { return inspect(g, (*Node).Now) }
+func (g *Group) Now() time.Time { return computeTime(g.clockOrigin.Load(), g.host.readClock()) }
 
 // Status returns this replica's view of the group.
 func (g *Group) Status() Status { return inspect(g, (*Node).Status) }
