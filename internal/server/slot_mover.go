@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -10,12 +11,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-const (
-	// A scan mostly waits, for its read and then for its commit, so several run at
-	// once. A new home has at most maxConcurrentScans pages in its queue.
-	maxConcurrentScans = 8
-	scansPerSource     = 4
-)
+// maxConcurrentScans bounds the pages in a new home's queue, where each delays the tenants' requests.
+const maxConcurrentScans = 4
 
 // slotMover imports every request ID of the moving slots. Its progress is in
 // memory only, so the next leader of shard 0 starts from the beginning.
@@ -25,7 +22,7 @@ type slotMover struct {
 	scans            []*slotScan
 }
 
-// slotScan is one pass over a previous home's request IDs, for some of the slots that leave it.
+// slotScan is one pass over a previous home's request IDs, for the slots that leave it.
 type slotScan struct {
 	source     uint32
 	slots      *shardpb.SlotSet
@@ -48,19 +45,16 @@ func (m *slotMover) copyRequestIDs(ctx context.Context) {
 	m.scans = nil
 }
 
-// planSlotScans assigns each moving slot to one scan.
+// planSlotScans returns a scan for each shard that loses a slot.
 func planSlotScans(current *view) (scans []*slotScan) {
 	for source := range current.shardCount {
-		firstScan, slotCount := len(scans), 0
+		isLeaving := make([]bool, len(current.Slots))
 		for index := range current.Slots {
-			if homes := current.GetSlotHomes(index); !homes.IsMoving() || homes.Previous != source {
-				continue
-			}
-			if slotCount < scansPerSource {
-				scans = append(scans, &slotScan{source: source, slots: &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}})
-			}
-			scans[firstScan+slotCount%scansPerSource].slots.IsMember[index] = true
-			slotCount++
+			homes := current.GetSlotHomes(index)
+			isLeaving[index] = homes.IsMoving() && homes.Previous == source
+		}
+		if slices.Contains(isLeaving, true) {
+			scans = append(scans, &slotScan{source: source, slots: &shardpb.SlotSet{IsMember: isLeaving}})
 		}
 	}
 	return scans

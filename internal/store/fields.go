@@ -7,6 +7,8 @@ const (
 	batchTransactionsField protowire.Number = 3
 	transactionTasksField  protowire.Number = 3
 	taskIDField            protowire.Number = 1
+	taskTenantField        protowire.Number = 2
+	taskRequestIDField     protowire.Number = 3
 	taskStatusField        protowire.Number = 6
 )
 

@@ -1,8 +1,7 @@
 package store
 
 import (
-	"bytes"
-
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/slot"
 )
@@ -23,29 +22,36 @@ func (s *Store) FindRequests(keys []*ledgerpb.TaskKey) (tasks []*ledgerpb.Task, 
 	return tasks, err
 }
 
-// ListSlotRequests returns the live tasks, finished tasks and pointers in the slots for which isSelected is true.
+// ListSlotRequests returns the live tasks, finished tasks and pointers in the slots for which isSelected
+// is true. It may return one twice. It scans the records, which is far cheaper than a random read of each.
 func (s *Store) ListSlotRequests(isSelected []bool, page Page) ([]*ledgerpb.Task, []byte, error) {
-	return listRows(s, makeNameKey(tableRequests), page, func(key, _ []byte) (*ledgerpb.Task, error) {
-		tenant, rest := cutName(key[1:])
-		requestID, _ := cutName(rest)
-		if index := slot.Compute(tenant, requestID); index >= len(isSelected) || !isSelected[index] {
+	tasks, nextToken, err := s.scanTaskPage(taskTables, page, func(id uint64, record []byte) (*ledgerpb.Task, error) {
+		tenant, requestID := ledger.FieldScanner{Data: record, Number: taskTenantField}, ledger.FieldScanner{Data: record, Number: taskRequestIDField}
+		if index := slot.Compute(string(tenant.ScanNext()), string(requestID.ScanNext())); index >= len(isSelected) || !isSelected[index] {
 			return nil, nil
 		}
-		// A later record supersedes an earlier one with the same request ID.
-		task, err := s.readRequest(RequestKey{tenant, requestID})
-		if task.GetId() != parseLastNumber(key) {
-			return nil, err
-		}
-		return task, err
+		return s.decodeTask(id, record)
 	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return tasks, nextToken, s.replaceSuperseded(tasks)
 }
 
-// cutName reverses appendName on the start of key.
-func cutName(key []byte) (name string, rest []byte) {
-	encoded, rest, _ := bytes.Cut(key, []byte{0})
-	decoded := make([]byte, len(encoded))
-	for index, value := range encoded {
-		decoded[index] = value - 1
+// replaceSuperseded replaces each of tasks by the newest record with its request ID.
+func (s *Store) replaceSuperseded(tasks []*ledgerpb.Task) error {
+	keys := make([]RequestKey, len(tasks))
+	for index, task := range tasks {
+		keys[index] = RequestKey{task.Tenant, task.RequestId}
 	}
-	return string(decoded), rest
+	return s.visitTaskIDs(keys, func(index int, id uint64) error {
+		if id <= tasks[index].Id {
+			return nil
+		}
+		newest, err := s.readTask(taskTables, id)
+		if newest != nil {
+			tasks[index] = newest
+		}
+		return err
+	})
 }

@@ -55,15 +55,29 @@ func (p rowPrefilter) mayMatch(row []byte) bool {
 	return !found || slices.Contains(p.statuses, ledgerpb.Status(status))
 }
 
-// scanTasks returns one page of the young tasks and those in tables, in order of task id. A
-// task keeps its id when it finishes, so no listing misses or repeats it. A token is an id.
-func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
-	if len(page.Token) != 0 && len(page.Token) != numberBytes {
-		return nil, nil, ErrInvalidPageToken
-	}
+// scanTasks returns one page of the tasks that filter selects; see scanTaskPage.
+func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) ([]*ledgerpb.Task, []byte, error) {
 	prefilter, err := newRowPrefilter(filter)
 	if err != nil {
 		return nil, nil, err
+	}
+	return s.scanTaskPage(tables, page, func(id uint64, record []byte) (*ledgerpb.Task, error) {
+		if !prefilter.mayMatch(record) {
+			return nil, nil
+		}
+		task, err := s.decodeTask(id, record)
+		if err != nil || !MatchTask(filter, task) {
+			return nil, err
+		}
+		return task, nil
+	})
+}
+
+// scanTaskPage returns one page of the young tasks and those in tables, in order of task id, without those for
+// which read returns nil. A task keeps its id when it finishes, so no listing misses or repeats it. A token is an id.
+func (s *Store) scanTaskPage(tables []byte, page Page, read func(id uint64, record []byte) (*ledgerpb.Task, error)) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
+	if len(page.Token) != 0 && len(page.Token) != numberBytes {
+		return nil, nil, ErrInvalidPageToken
 	}
 	rowCount, byteCount := 0, 0
 	var startID uint64
@@ -75,11 +89,9 @@ func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) 
 			nextToken = binary.BigEndian.AppendUint64(nil, id)
 			return false, nil
 		}
-		if rowCount++; !prefilter.mayMatch(value) {
-			return true, nil
-		}
-		task, err := s.decodeTask(id, value)
-		if err == nil && MatchTask(filter, task) {
+		rowCount++
+		task, err := read(id, value)
+		if task != nil {
 			tasks, byteCount = append(tasks, task), byteCount+len(value)
 		}
 		return true, err
