@@ -3,6 +3,7 @@ package heap
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,5 +40,28 @@ func TestReservedHeapIsNotResident(t *testing.T) {
 	const limitKiB = 256 << 10
 	if mappedBytes := readMetric("/memory/classes/total:bytes"); mappedBytes < reservedBlockBytes*8 || usage.Maxrss > limitKiB {
 		t.Errorf("%d bytes are mapped and up to %d KiB were resident, expected a reservation and at most %d KiB", mappedBytes, usage.Maxrss, limitKiB)
+	}
+}
+
+func TestPrefaultedPagesAreResidentAndUnchanged(t *testing.T) {
+	block, err := unix.Mmap(-1, 0, reservedBlockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(block) }()
+	if err := unix.Madvise(block[:1], unix.MADV_POPULATE_WRITE); err != nil {
+		t.Skipf("MADV_POPULATE_WRITE needs Linux 5.14: %v", err)
+	}
+	block[0] = 7
+	reserved := reservation{addresses: []uintptr{uintptr(unsafe.Pointer(&block[0]))}, hugeCount: 1}
+
+	reserved.prefaultPages(1, reservedBlockBytes/2)
+
+	isResident := make([]byte, reservedBlockBytes/unix.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, reserved.addresses[0], reservedBlockBytes, uintptr(unsafe.Pointer(&isResident[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if inside, outside := isResident[len(isResident)/2-1]&1, isResident[len(isResident)-1]&1; inside != 1 || outside != 0 || block[0] != 7 {
+		t.Errorf("residency is %d inside the range and %d outside, and block[0] = %d, expected 1, 0 and 7", inside, outside, block[0])
 	}
 }
