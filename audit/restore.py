@@ -3,6 +3,7 @@
 import json
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from api import Json
 from cluster import wait_until
@@ -59,8 +60,8 @@ def play_restore(injector: Injector) -> None:
     time.sleep(2)
     injector.run_command("backup", "create", backup_path)
     time.sleep(3)
-    for task in tasks:
-        workload.read_results(get_key(task), has_logs="exec" in task["spec"], is_final=False)
+    with ThreadPoolExecutor(len(tasks)) as pool:
+        list(pool.map(lambda task: workload.read_results(get_key(task), "exec" in task["spec"], is_final=False), tasks))
     replace_servers(injector, backup_path)
     wait_until(have_finished, FINISH_TIMEOUT_SECONDS)
     for task in client.list_pages("TaskService/ListTasks", "tasks"):
