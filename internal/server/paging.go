@@ -111,15 +111,29 @@ func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, req
 	shardPageSize := (pageSize + int32(shardCount) - 1) / int32(shardCount)
 	// unread holds the items of each shard's page that have not been returned.
 	pages, unread := make([]*shardpb.QueryResult, shardCount), make([][]keyed[T], shardCount)
+	followingPages := make([]*shardpb.QueryResult, shardCount)
+	queryPage := func(shard uint32, token []byte) (*shardpb.QueryResult, error) {
+		return s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: token})
+	}
 	readPage := func(shard uint32) (err error) {
-		if slices.Contains(position.Finished, shard) {
-			pages[shard] = nil
-		} else if pages[shard], err = s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: position.Tokens[shard]}); err == nil {
+		pages[shard], followingPages[shard] = followingPages[shard], nil
+		if pages[shard] == nil && !slices.Contains(position.Finished, shard) {
+			pages[shard], err = queryPage(shard, position.Tokens[shard])
+		}
+		if pages[shard] != nil {
 			unread[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry keyed[T]) bool { return entry.key <= string(position.LastKey) })
 		}
 		return err
 	}
-	for err = forEachShard(shardCount, readPage); err == nil; {
+	// Most shards resume within a page, and so need the following one. The merge would fetch those one after another.
+	err = forEachShard(shardCount, func(shard uint32) (err error) {
+		err = readPage(shard)
+		if token := pages[shard].GetNextPageToken(); len(token) > 0 && len(unread[shard]) < int(shardPageSize) {
+			followingPages[shard], err = queryPage(shard, token)
+		}
+		return err
+	})
+	for err == nil {
 		isFull := len(merged) >= int(pageSize)
 		if spent := findSpentPage(pages, unread); spent >= 0 {
 			position.advance(uint32(spent), pages[spent])
