@@ -2,11 +2,13 @@ package planner
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -29,6 +31,8 @@ type cellPlan struct {
 	cell    *cellEntry
 	budget  timeline.Timeline
 	holders []holder
+	// grants is the storage of the holders' original profiles.
+	grants []timeline.Grant
 	// incoming is the profile of the task for which makeRoom made room.
 	incoming []timeline.Grant
 	// changedCount counts the changed holders. droppedWork sums the work done by
@@ -55,11 +59,22 @@ type holder struct {
 	isChanged     bool
 }
 
+// newCellPlan returns a draft of the cell. It reuses the storage of the last one, unless keepPlan has taken that.
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
-	plan := &cellPlan{planner: p, now: now, cell: cell, holders: make([]holder, 0, cell.TaskCount())}
+	return p.newCellPlanOf(now, cell, cell.Tasks())
+}
+
+// keepPlan makes the last draft valid until the next call.
+func (s *scratch) keepPlan() { s.planIndex = 1 - s.planIndex }
+
+func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *cellPlan {
+	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
+	p.scratch.tasks, p.scratch.prefetchSink = tasks, prefetchRecords(tasks)
+	plan := &p.scratch.plans[p.scratch.planIndex]
+	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, holders: plan.holders[:0], grants: plan.grants}
 	plan.budget.CopyFrom(&cell.Timeline, now)
-	grants := make([]timeline.Grant, 0, 2*cell.TaskCount())
-	for task := range cell.Tasks() {
+	grants := plan.grants[:0]
+	for _, task := range tasks {
 		first, isResident := len(grants), task.Cell == cell.name
 		if isResident {
 			grants = appendGrants(grants, task.Reservation, now)
@@ -75,8 +90,23 @@ func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 			})
 		}
 	}
+	plan.grants = grants
 	p.effort += 1 + int64(len(plan.holders)/4)
 	return plan
+}
+
+// prefetchRecords loads what a draft reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
+func prefetchRecords(tasks []*ledgerpb.Task) (sink prefetch.Sink) {
+	for _, task := range tasks {
+		sink += prefetch.Struct(task)
+	}
+	for _, task := range tasks {
+		sink += prefetch.Struct(task.Spec) + prefetch.Slice(task.Reservation) + prefetch.Sink(task.Decision.Version)
+	}
+	for _, task := range tasks {
+		sink += prefetch.Sink(getReservationEnd(task))
+	}
+	return sink
 }
 
 // shedTo changes the draft to fit limits.

@@ -11,7 +11,7 @@ import (
 )
 
 // maxLimitUpdates bounds the cells that are drafted against one state.
-const maxLimitUpdates = 16
+const maxLimitUpdates = 32
 
 // Executor calls run with each index below count, in any order or concurrently, and waits for the calls.
 type Executor func(count int, run func(index int))
@@ -40,9 +40,7 @@ type limitUpdate struct {
 	cell   *cellEntry
 	record *ledgerpb.Cell
 
-	limits []timeline.Limit
-	// plan is nil if the cell's reservations fit limits.
-	plan      *cellPlan
+	limits    []timeline.Limit
 	revisions []*ledgerpb.Task
 }
 
@@ -65,21 +63,21 @@ func (p *Planner) draftShedding(now int64, updates []limitUpdate) {
 	var overcommitted []*limitUpdate
 	for index := range updates {
 		update := &updates[index]
-		if update.plan, update.revisions = nil, nil; update.cell == nil || update.cell.TaskCount() == 0 {
+		if update.revisions = nil; update.cell == nil || update.cell.TaskCount() == 0 {
 			continue
 		}
 		if update.limits = ledger.ComputeCustomerLimits(update.record); !update.cell.Timeline.FitsLimits(update.limits, now) {
-			// Reading a cell's tasks fills the ledger's cache, so it cannot be concurrent.
-			update.plan = p.newCellPlan(now, update.cell)
 			overcommitted = append(overcommitted, update)
 		}
 	}
 	p.executor.runAll(len(overcommitted), func(index int) {
 		// A shallow copy has its own scratch buffers and effort.
 		update, drafter := overcommitted[index], *p
-		drafter.scratch, update.plan.planner = scratch{}, &drafter
-		update.plan.shedTo(update.limits)
-		update.revisions = update.plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
+		drafter.scratch = p.draftScratch[index]
+		plan := drafter.newCellPlanOf(now, update.cell, p.state.PeekCellTasks(update.cell.Cell))
+		plan.shedTo(update.limits)
+		update.revisions = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
+		p.draftScratch[index] = drafter.scratch
 	})
 }
 

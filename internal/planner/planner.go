@@ -33,7 +33,9 @@ type Planner struct {
 	margins     margins
 	relocations relocations
 	scratch     scratch
-	executor    Executor
+	// draftScratch has the buffers of each concurrent draft.
+	draftScratch *[maxLimitUpdates]scratch
+	executor     Executor
 
 	leaderSince int64
 	fullTenants map[string]bool
@@ -64,11 +66,15 @@ type scratch struct {
 	budget        timeline.Timeline
 	profile, best []timeline.Grant
 	cursors       []queueCursor
+	tasks         []*ledgerpb.Task
+	plans         [2]cellPlan
+	planIndex     int
+	prefetchSink  prefetch.Sink
 }
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
+	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins(), draftScratch: new([maxLimitUpdates]scratch)}
 	p.custodian = newCustodian(p)
 	existing := &ledger.Change{}
 	for cell := range state.Cells("") {

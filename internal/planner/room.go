@@ -51,6 +51,7 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, 
 		}
 		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, start, rank, limit) && (best == nil || plan.isBetterThan(best)) {
 			best = plan
+			p.scratch.keepPlan()
 		}
 		remainingAttempts--
 		return remainingAttempts == 0 || p.getEffort() >= effortLimit ||

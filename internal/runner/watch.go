@@ -18,6 +18,8 @@ import (
 const (
 	// maxWatcherCount is a majority of five replicas.
 	maxWatcherCount = 3
+	// maxUnrecordedResponses exceeds the responses that a cut of the whole fleet takes.
+	maxUnrecordedResponses = 64
 	// watchSilenceTimeout is several intervals of a server's empty responses.
 	watchSilenceTimeout = 5 * time.Second
 	reconnectDelay      = 100 * time.Millisecond
@@ -96,19 +98,30 @@ func (w *watch) followServer(ctx context.Context, serverIndex int, position *wat
 	defer timer.Stop()
 	stream, err := umbrav1.NewTaskServiceClient(w.run.observer.Connection(serverIndex)).WatchTasks(ctx,
 		&umbrav1.WatchTasksRequest{Cursor: position.cursor, IncludeCells: true}, client.NewTokenOption(w.run.cluster.Config.SelectToken("")))
-	for err == nil {
-		var response *umbrav1.WatchTasksResponse
-		if response, err = stream.Recv(); err == nil {
-			timer.Stop()
-			w.recordResponse(w.run.servers[serverIndex], response, position)
-			timer.Reset(watchSilenceTimeout)
+	// Recording is slower than receiving, and must not delay the time at which later commits count as received.
+	type arrival struct {
+		response *umbrav1.WatchTasksResponse
+		time     time.Duration
+	}
+	arrivals := make(chan arrival, maxUnrecordedResponses)
+	go func() {
+		defer close(arrivals)
+		for err == nil {
+			var response *umbrav1.WatchTasksResponse
+			if response, err = stream.Recv(); err == nil {
+				timer.Stop()
+				arrivals <- arrival{response, w.run.getTime()}
+				timer.Reset(watchSilenceTimeout)
+			}
 		}
+	}()
+	for arrived := range arrivals {
+		w.recordResponse(w.run.servers[serverIndex], arrived.response, arrived.time, position)
 	}
 	return err
 }
 
-func (w *watch) recordResponse(server string, response *umbrav1.WatchTasksResponse, position *watchPosition) {
-	received := w.run.getTime()
+func (w *watch) recordResponse(server string, response *umbrav1.WatchTasksResponse, received time.Duration, position *watchPosition) {
 	if slices.ContainsFunc(response.Commits, func(commit *umbrav1.Commit) bool { return int(commit.Shard) >= len(w.written) }) {
 		w.run.addError(fmt.Errorf("%s sent a commit of a shard that was added during the run", server))
 		return

@@ -12,7 +12,7 @@ import (
 
 // publicationsPerCommand bounds the time for which one command holds a shard's planner.
 // The first cells of a cut then commit while the rest are planned.
-const publicationsPerCommand = 16
+const publicationsPerCommand = 32
 
 type telemetryService struct {
 	umbrav1.UnimplementedTelemetryServiceServer

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
@@ -15,8 +16,8 @@ const (
 	// maxQueueTime is how long a tenant's command may wait, in milliseconds.
 	// After that its client is better served by an overload refusal.
 	maxQueueTime = 1000
-	// maxTickDelay is how long the planner's own work may wait for control commands, in milliseconds.
-	maxTickDelay = 300
+	// maxCutLead is how long reports and the planner's own work may wait for control commands, in milliseconds.
+	maxCutLead = 300
 	// firstTickDelay lets a new leader answer the calls that waited for the election
 	// before it starts the planner's own work, which has accumulated on a follower.
 	firstTickDelay = 20
@@ -72,7 +73,10 @@ func (c *Core) hasRoom(class commandClass) bool {
 
 func (c *Core) runQueues() error {
 	for class := range classCount {
-		if class == classReport && c.hasRoom(class) {
+		if class == classReport {
+			if c.isCutInProgress() {
+				continue
+			}
 			c.tickPlanner()
 		}
 		if err := c.runQueue(class); err != nil {
@@ -82,17 +86,22 @@ func (c *Core) runQueues() error {
 	return nil
 }
 
-// tickPlanner lets a cut of many cells commit before the re-placement that it causes.
-func (c *Core) tickPlanner() {
-	now := c.getTime()
-	if now < c.firstTickTime || c.queues[classControl].length > 0 && now < c.tickDeadline {
-		return
+// isCutInProgress reports whether control commands have outlasted their turn, for at most maxCutLead so far.
+// A cut of many cells so commits before the progress reports and the re-placement that it causes.
+func (c *Core) isCutInProgress() bool {
+	if c.queues[classControl].length == 0 {
+		c.cutStartTime = 0
+		return false
 	}
-	if c.planner.NextWakeTime() <= now {
+	now := c.getTime()
+	c.cutStartTime = cmp.Or(c.cutStartTime, now)
+	return now < c.cutStartTime+maxCutLead
+}
+
+func (c *Core) tickPlanner() {
+	if now := c.getTime(); now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasRoom(classReport) {
 		c.planner.Tick(now)
 		c.collectChanges()
-	} else {
-		c.tickDeadline = now + maxTickDelay
 	}
 }
 

@@ -101,8 +101,8 @@ type Core struct {
 	publisher *publisher
 
 	lastMaintenanceTime int64
-	// tickDeadline is maxTickDelay after the planner last had no work due.
-	tickDeadline int64
+	// cutStartTime is since when control commands have been left after their turn, or 0.
+	cutStartTime int64
 	// firstTickTime is firstTickDelay after the replica became the leader.
 	firstTickTime int64
 	stats         Stats

@@ -7,7 +7,7 @@ import (
 )
 
 // maxExecutorGoroutines is where the planner's serial part outweighs a further one's gain.
-const maxExecutorGoroutines = 6
+const maxExecutorGoroutines = 8
 
 // runConcurrently is a planner.Executor. The calling goroutine takes part, and
 // waits only for calls that have started, so a busy machine makes it no slower than a loop.
