@@ -159,7 +159,10 @@ func BenchmarkRestart(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
-	f.Core = nil
+	if err := f.records.Close(); err != nil {
+		b.Fatal(err)
+	}
+	f.Core, f.records = nil, must(store.Open(f.storeConfig))
 	readLiveBytes := func() float64 {
 		var memory runtime.MemStats
 		runtime.GC()
@@ -169,6 +172,9 @@ func BenchmarkRestart(b *testing.B) {
 	emptyBytes := readLiveBytes()
 	for b.Loop() {
 		f.Core = must(NewCore(f.records, slog.New(slog.DiscardHandler)))
+	}
+	if f.state.TaskCount() == 0 {
+		b.Fatal("no task was loaded")
 	}
 	b.ReportMetric((readLiveBytes()-emptyBytes)/float64(f.state.TaskCount()), "heap-B/task")
 	b.ReportMetric(float64(f.state.TaskCount()), "live-tasks")

@@ -47,9 +47,10 @@ func (l *scriptedLog) Now() time.Time           { return time.UnixMilli(l.now) }
 
 type fixture struct {
 	*Core
-	t       testing.TB
-	log     *scriptedLog
-	records *store.Store
+	t           testing.TB
+	log         *scriptedLog
+	records     *store.Store
+	storeConfig store.Config
 }
 
 func must[T any](value T, err error) T {
@@ -61,9 +62,10 @@ func must[T any](value T, err error) T {
 
 func newFollower(t testing.TB) *fixture {
 	logger := slog.New(slog.DiscardHandler)
-	records := must(store.Open(store.Config{FS: vfs.NewMem(), Directory: "store", Logger: logger}))
-	t.Cleanup(func() { records.Close() })
-	f := &fixture{Core: must(NewCore(records, logger)), t: t, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}, records: records}
+	config := store.Config{FS: vfs.NewMem(), Directory: "store", Logger: logger}
+	records := must(store.Open(config))
+	f := &fixture{Core: must(NewCore(records, logger)), t: t, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}, records: records, storeConfig: config}
+	t.Cleanup(func() { f.records.Close() })
 	f.SetLog(f.log)
 	return f
 }
