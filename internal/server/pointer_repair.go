@@ -13,7 +13,7 @@ import (
 // A backup copies the shards one after another, and a forced recovery rolls
 // back one shard alone. Either can leave a task whose home has lost the pointer
 // to it, and that home would decide the same request a second time. So, until
-// its restore is finished, a home creates nothing for a request ID before the
+// its restore is finished, a request ID counts as unused only after the
 // other shards have been searched for it, and finishing imports all the rest.
 
 // submitAfterSearch runs again the submissions that their home refused because it is being restored.
@@ -25,10 +25,7 @@ func (s *Server) submitAfterSearch(ctx context.Context, current *view, submissio
 	for _, entry := range submissions {
 		keys.Keys = append(keys.Keys, &ledgerpb.TaskKey{Tenant: entry.submit.Tenant, RequestId: entry.submit.RequestId})
 	}
-	err := forEachShard(current.shardCount, func(source uint32) error {
-		_, err := s.repairPointers(ctx, current, source, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
-		return err
-	})
+	err := s.searchShards(ctx, current, keys)
 	for _, entry := range submissions {
 		entry.submit, entry.err = proto.CloneOf(entry.submit), err
 		entry.submit.MayHaveOtherOwner = false
@@ -38,6 +35,14 @@ func (s *Server) submitAfterSearch(ctx context.Context, current *view, submissio
 	} else {
 		s.executeSubmissions(ctx, current, submissions, finish)
 	}
+}
+
+// searchShards gives the home of each of keys a pointer, if any shard has that task.
+func (s *Server) searchShards(ctx context.Context, current *view, keys *shardpb.TaskKeys) error {
+	return forEachShard(current.shardCount, func(source uint32) error {
+		_, err := s.repairPointers(ctx, current, source, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
+		return err
+	})
 }
 
 // repairEveryPointer gives each of homes a pointer to each of its tasks that another shard owns.

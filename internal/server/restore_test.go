@@ -142,6 +142,9 @@ func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
 	c.startServer("s0")
 
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, c.findRequestID(0), newTestSpec(10, "p0"))))
+	for _, request := range requests[:20] {
+		requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
+	}
 	requireValue(c.tenant.Submit(ctx, "new", newTestSpec(10, "p0")))
 	requireValue(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{}))
 	for _, request := range requests {

@@ -211,6 +211,11 @@ func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, comma
 // queryTask runs query on the shard that owns the task, and returns that shard. The result has the task.
 func (s *Server) queryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
 	result, shard, err := s.queryHome(ctx, key, query)
+	if result.GetReconciling() && len(result.Tasks) == 0 {
+		if err = s.searchShards(ctx, s.loadView(), &shardpb.TaskKeys{Keys: []*ledgerpb.TaskKey{key}}); err == nil {
+			result, shard, err = s.queryHome(ctx, key, query)
+		}
+	}
 	if hasPointer(result) {
 		shard = result.Tasks[0].OwnerShard
 		if result, err = s.query(ctx, shard, query); hasPointer(result) {

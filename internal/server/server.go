@@ -129,6 +129,7 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
 	s.startLoop(directoryRefreshInterval, (&slotMover{Server: s}).copyRequestIDs)
+	s.startLoop(tokenSweepInterval, s.sweepTokens)
 	s.startLoop(policyInterval, (&escrowBalancer{Server: s}).reconcileShards)
 	s.logger.Info("server started", "address", s.listener.Addr().String(), "shards", s.router.ListShards())
 	return s, nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
@@ -16,6 +17,21 @@ import (
 
 func getTokenID(t *testing.T, holder *client.Client) string {
 	return requireValue(holder.Tokens.GetIdentity(t.Context(), &umbrav1.GetIdentityRequest{})).Info.Id
+}
+
+func TestOnlyLongExpiredTokensLeaveTheList(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	for _, lifetime := range []time.Duration{0, time.Hour, 3 * time.Hour} {
+		requireValue(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR, Name: lifetime.String(), Lifetime: durationpb.New(lifetime)}))
+	}
+
+	requireCode(t, codes.OK, c.nodes["s0"].server.deleteExpiredTokens(ctx, time.Now().Add(2*time.Hour)))
+
+	tokens := requireValue(c.operator.Tokens.ListTokens(ctx, &umbrav1.ListTokensRequest{})).Tokens
+	if expired := time.Hour.String(); len(tokens) != 2 || tokens[0].Name == expired || tokens[1].Name == expired {
+		t.Errorf("tokens = %v, expected all but %q", tokens, expired)
+	}
 }
 
 func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {

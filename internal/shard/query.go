@@ -25,7 +25,7 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 	done := make(chan error, 1)
 	err := r.postAndWait(ctx, func() {
 		r.core.Read(func(state *ledger.State, now int64) {
-			result.Sequence, result.Time, result.SlotFence = state.Sequence(), now, state.SlotFence()
+			result.Sequence, result.Time, result.SlotFence, result.Reconciling = state.Sequence(), now, state.SlotFence(), state.IsReconciling()
 			isComplete = r.core.queryState(query, page, result)
 		}, func(err error) { done <- err })
 	}, done)

@@ -565,6 +565,8 @@ type QueryResult struct {
 	Waiting *ledgerpb.Quota `protobuf:"bytes,14,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The shard creates no task for a server whose slot table is older than this version.
 	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
+	// The shard is being restored, so it may have lost pointers.
+	Reconciling bool `protobuf:"varint,16,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
 	// Some of the tenants that their even share of the default quota has held back.
 	ShortTenants  []string `protobuf:"bytes,30,rep,name=short_tenants,json=shortTenants,proto3" json:"short_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -704,6 +706,13 @@ func (x *QueryResult) GetSlotFence() uint64 {
 		return x.SlotFence
 	}
 	return 0
+}
+
+func (x *QueryResult) GetReconciling() bool {
+	if x != nil {
+		return x.Reconciling
+	}
+	return false
 }
 
 func (x *QueryResult) GetShortTenants() []string {
@@ -1048,7 +1057,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xa8\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xca\x05\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1066,7 +1075,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\x04held\x18\r \x01(\v2\x13.umbra.ledger.QuotaR\x04held\x12-\n" +
 	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\x12\x1d\n" +
 	"\n" +
-	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12#\n" +
+	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
+	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x12#\n" +
 	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xa3\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
