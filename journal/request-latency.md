@@ -78,3 +78,41 @@ A quiet 32-core machine, three alternating runs of 8 s, each followed by the etc
 | After (2982164) | 1.83, 1.89, 1.64 | 3.16, 3.27, 2.83 | 0.73, 0.84, 0.77 | 0.69, 0.83, 0.77 |
 
 The absolute figures overlap. Half would need threads that poll instead of sleeping, in the client as well.
+
+## A second attempt
+
+We doubted the roofline. Each task also commits an exit, so the log takes 800 entries a second, and we estimated
+that two requests in five wait behind another's sync. Three replicas also share one device's flush.
+
+The method is the one above, on an 8-core machine of its own, with slots of 100 ms. Several switches varied independently
+in one run of 30 or 60 s, so that each side of a row has 1,200 to 8,800 requests. The p50 without any was 2,080 to 2,190 µs.
+Differences in p99 were as large as 700 µs in both directions, and did not repeat.
+
+| Change | p10, µs | p50, µs | Verdict |
+| --- | --- | --- | --- |
+| Hold agents' reports for up to 10 ms, until a submission's entry takes them along | +54, +45 | **+95, +114** | Rejected |
+| Send one follower its entries every 10 ms, so that two replicas flush, not three | +36 | +20 | Rejected |
+| The leader writes 5 ms late, and commits on both followers' syncs | +1,462 | +3,649 | Rejected: Raft delivers an entry only once it is stable locally |
+| The loop yields to the reply's goroutine at the commit | +1 | +15 | Rejected |
+| Drop the messages that only announce a commit | +7 | +29 | Rejected again |
+| Write appends and their responses to the sockets without a goroutine switch | -47 | -33 | Rejected again: a full socket would block the shard |
+| The client calls on the caller's goroutine, without hedging | -28 | -58 | Rejected again |
+| All of these but the late write | -59 | +9 | |
+| **No sync on any replica**, which only gives a bound | -497 | -590 | |
+
+The estimate was wrong: fewer entries make a request slower, as fewer commit messages did. And without any sync the p50
+is 1.6 ms, where the etcd ledger, with its syncs, took 2.2 to 3.7 ms in four runs on that machine. So no way of writing the log
+reaches half.
+
+Separate runs of 6 s, twice each, tested whether idle CPUs are the cost; p50 in ms.
+
+| Servers and load on | Umbra | etcd |
+| --- | --- | --- |
+| 7 CPUs | 2.23, 1.91 | 2.79, 2.17 |
+| 7 CPUs that never halt, because of busy loops under `SCHED_IDLE` | 2.29, 2.15 | 2.54, 2.64 |
+| 3 CPUs | 2.60, 2.95 | 3.80, 2.79 |
+| 2 CPUs | 4.13, 2.96 | |
+
+Neither helps. In a profile of the leader at this rate, system calls and futexes are 44% of the CPU time, and planning 6%.
+Nothing of this attempt was kept. Threads that poll their sockets were not tried, because they would take a core
+on every server and client.
