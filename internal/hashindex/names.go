@@ -37,7 +37,8 @@ func (n *Names[V]) Get(name string) *V {
 	if entry == nil {
 		return nil
 	}
-	n.last = *entry
+	// The caller's string compares faster with itself than with an equal one.
+	n.last = namedValue[V]{name, entry.value}
 	return entry.value
 }
 

@@ -64,7 +64,8 @@ func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.S
 	}
 	for _, entry := range entries {
 		if entry.decoded == nil {
-			s.tasks.cacheUntilReplaced(entry)
+			s.tasks.cacheEntry(entry, AllocateTaskBlock(s, &s.tasks.parts))
+			s.tasks.prefetchedIDs = append(s.tasks.prefetchedIDs, entry.decoded.Id)
 		}
 		keys.AddTask(entry.decoded)
 	}

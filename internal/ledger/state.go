@@ -39,6 +39,7 @@ type State struct {
 	policy      *ledgerpb.Policy
 
 	changes      arena.Arena[Change]
+	transactions arena.Arena[transactionBlock]
 	prefetchSink prefetch.Sink
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
@@ -90,9 +91,6 @@ func (s *State) FindTask(tenant, requestID string) *ledgerpb.Task {
 
 // TaskCount returns the number of unfinished tasks.
 func (s *State) TaskCount() int { return s.tasks.byID.Count() }
-
-// KeepsTasksDecoded reports whether a task's record stays in memory after Compact. If not, it may come from an arena.
-func (s *State) KeepsTasksDecoded() bool { return s.tasks.fitsInCache() }
 
 // Tasks returns the unfinished tasks in order of id. It decodes and sorts them on each call.
 func (s *State) Tasks() []*ledgerpb.Task {

@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
@@ -28,9 +26,8 @@ type taskTable struct {
 	evictedPartition int
 	// pendingEvictions counts the partitions that may have records that compact kept.
 	pendingEvictions int
-	// arenaIDs are the cached tasks that were decoded into parts.
-	parts    arena.Arena[taskParts]
-	arenaIDs []uint64
+	parts            arena.Arena[taskParts]
+	prefetchedIDs    []uint64
 }
 
 // taskEntry is only decoded from put until compact, and otherwise decoded only while it is in the cache.
@@ -64,27 +61,18 @@ func (t *taskTable) cacheEntry(entry *taskEntry, parts *taskParts) {
 	for t.decodedCount >= maxDecodedTasks {
 		t.evictPartition()
 	}
-	entry.decoded = parts.decodeTask(entry.encoded)
+	entry.decoded = parts.decodeLiveTask(entry.encoded)
 	t.decodedCount++
 }
 
-// cacheUntilReplaced caches an entry that is about to be replaced. If it is not, evictUnreplaced frees its block of the arena.
-func (t *taskTable) cacheUntilReplaced(entry *taskEntry) {
-	if t.fitsInCache() {
-		t.cacheEntry(entry, &taskParts{})
-		return
-	}
-	t.cacheEntry(entry, t.parts.New())
-	t.arenaIDs = append(t.arenaIDs, entry.decoded.Id)
-}
-
+// evictUnreplaced drops the prefetched records that no transaction has replaced, which would keep their blocks of the arena.
 func (t *taskTable) evictUnreplaced() {
-	for _, id := range t.arenaIDs {
+	for _, id := range t.prefetchedIDs {
 		if entry := t.findEntry(id); entry != nil {
 			t.evictEntry(entry)
 		}
 	}
-	t.arenaIDs = t.arenaIDs[:0]
+	t.prefetchedIDs = t.prefetchedIDs[:0]
 }
 
 func (t *taskTable) fitsInCache() bool { return t.byID.Count() <= maxDecodedTasks }
@@ -98,7 +86,7 @@ func (t *taskTable) peek(id uint64) *ledgerpb.Task {
 	case entry.decoded != nil:
 		return entry.decoded
 	}
-	return new(taskParts).decodeTask(entry.encoded)
+	return new(taskParts).decodeLiveTask(entry.encoded)
 }
 
 func (t *taskTable) evictPartition() {
@@ -174,21 +162,4 @@ func (t *taskTable) listIDs() []uint64 {
 	}
 	slices.Sort(ids)
 	return ids
-}
-
-// taskParts has room for the parts that every unfinished task has.
-type taskParts struct {
-	task     ledgerpb.Task
-	spec     ledgerpb.Spec
-	decision ledgerpb.Decision
-	segments [1]*ledgerpb.Segment
-}
-
-// decodeTask decodes into p, which is zero. The task's strings share encoded.
-func (p *taskParts) decodeTask(encoded string) *ledgerpb.Task {
-	p.task.Spec, p.task.Decision, p.task.Reservation = &p.spec, &p.decision, p.segments[:0]
-	if err := p.task.UnmarshalVTUnsafe(unsafe.Slice(unsafe.StringData(encoded), len(encoded))); err != nil {
-		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
-	}
-	return &p.task
 }

@@ -17,7 +17,7 @@ const maxSuggestionHorizon = 30 * 24 * 3_600_000
 
 // newTask returns the first record of a request, and a result that holds it.
 func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb.Task, *ledgerpb.Result) {
-	block := allocateBlock(p.state, &p.submissions)
+	block := ledger.AllocateTaskBlock(p.state, &p.submissions)
 	task := &block.task
 	task.Id, task.Tenant, task.RequestId, task.Spec = p.state.Sequence()+1, command.Tenant, command.RequestId, command.Spec
 	task.Revision, task.Status, task.SubmittedAt = 1, ledgerpb.Status_STATUS_PENDING, now

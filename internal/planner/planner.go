@@ -50,15 +50,8 @@ type Planner struct {
 	changes []*ledger.Change
 	errs    []error
 
-	transactions arena.Arena[transactionBlock]
-	submissions  arena.Arena[submissionBlock]
-	exits        arena.Arena[exitBlock]
-}
-
-// transactionBlock is a transaction with room for the one task that most have.
-type transactionBlock struct {
-	transaction ledgerpb.Transaction
-	tasks       [1]*ledgerpb.Task
+	submissions arena.Arena[submissionBlock]
+	exits       arena.Arena[exitBlock]
 }
 
 // scratch holds buffers that each search for a placement reuses.
@@ -250,9 +243,8 @@ func (p *Planner) TakeErrors() []error {
 
 // newTransaction returns the ledger's next transaction, with the given tasks.
 func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.Transaction {
-	block := p.transactions.New()
-	transaction := &block.transaction
-	transaction.Sequence, transaction.Time, transaction.Tasks = p.state.Sequence()+1, now, append(block.tasks[:0], tasks...)
+	transaction := p.state.NewTransaction()
+	transaction.Sequence, transaction.Time, transaction.Tasks = p.state.Sequence()+1, now, append(transaction.Tasks, tasks...)
 	return transaction
 }
 

@@ -1,10 +1,6 @@
 package planner
 
-import (
-	"github.com/kobalt-orbital/umbra/internal/arena"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-)
+import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 
 // submissionBlock and exitBlock hold what every task allocates when it is decided and when it exits.
 type (
@@ -17,14 +13,6 @@ type (
 		exitCode int32
 	}
 )
-
-// allocateBlock uses blocks, unless the ledger would keep a task, and with it all its neighbors.
-func allocateBlock[B any](state *ledger.State, blocks *arena.Arena[B]) *B {
-	if state.KeepsTasksDecoded() {
-		return new(B)
-	}
-	return blocks.New()
-}
 
 // copyTask returns the next revision of task. It shares nested messages and
 // slices with task, so a caller replaces those instead of modifying them.

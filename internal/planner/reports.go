@@ -72,7 +72,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal != nil {
 		return refusal
 	}
-	block := allocateBlock(p.state, &p.exits)
+	block := ledger.AllocateTaskBlock(p.state, &p.exits)
 	task := copyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now

@@ -2,11 +2,14 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -44,6 +47,7 @@ func (c *Core) applyEntry(event consensus.Event) (err error) {
 	if c.isLeader() && event.Term == c.leadership.Term {
 		if committed, found := c.pipeline.proposer.takeCommitted(event.Data); found || len(event.Data) == 0 {
 			c.storeEntry(event, committed.changes)
+			c.finished.addCommitted(c.committedSequence, committed.encodedTransactions)
 			c.releaseCommitted(committed)
 			return nil
 		}
@@ -73,34 +77,56 @@ func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 // skipping it would drop a decision that may have been acknowledged.
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	batch := &storepb.Batch{}
-	if err := batch.UnmarshalVT(event.Data); err != nil {
+	c.prefetchSink += prefetch.Slice(event.Data)
+	encodedTransactions, err := ledger.DecodeExcept(batch, event.Data, batchTransactionsField, nil)
+	if err != nil {
 		return nil, err
 	}
 	if batch.FormatVersion != BatchFormatVersion {
 		return nil, fmt.Errorf("batch has version=%d, expected %d: %w", batch.FormatVersion, BatchFormatVersion, store.ErrUnsupportedFormat)
 	}
-	if batch.Term != event.Term || len(batch.Transactions) == 0 || batch.Transactions[0].Sequence != c.state.Sequence()+1 {
+	first := &ledgerpb.Transaction{}
+	if len(encodedTransactions) > 0 {
+		if err := first.UnmarshalVT(encodedTransactions[0]); err != nil {
+			return nil, err
+		}
+	}
+	if batch.Term != event.Term || first.Sequence != c.state.Sequence()+1 {
 		c.stats.RefusedBatches++
 		c.logger.Error("refused a batch", "index", event.Index, "term", event.Term, "batch_term", batch.Term)
 		return nil, nil
 	}
-	changes := make([]*ledger.Change, len(batch.Transactions))
-	encodedTransactions := ledger.FieldScanner{Data: event.Data, Number: batchTransactionsField}
-	for index, transaction := range batch.Transactions {
-		if index%ledger.PrefetchCount == 0 {
-			c.prefetchTransactions(batch.Transactions[index:min(index+ledger.PrefetchCount, len(changes))])
+	c.finished.addCommitted(c.state.Sequence(), encodedTransactions)
+	changes := make([]*ledger.Change, 0, len(encodedTransactions))
+	for chunk := range slices.Chunk(encodedTransactions, ledger.PrefetchCount) {
+		if changes, err = c.applyTransactions(chunk, changes); err != nil {
+			return nil, err
 		}
+	}
+	// Without sessions this is too little work for another goroutine.
+	c.addPublisherJob(0, func(p *publisher) { p.publishChanges(changes) })
+	return changes, nil
+}
+
+// applyTransactions applies a chunk of encoded transactions, and appends their changes to changes.
+func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []*ledger.Change, err error) {
+	transactions, liveTasks := make([]*ledgerpb.Transaction, len(chunk), ledger.PrefetchCount), make([]ledger.EncodedTask, 0, ledger.PrefetchCount)
+	for index, encoded := range chunk {
+		if transactions[index], liveTasks, err = c.state.DecodeTransaction(encoded, liveTasks); err != nil {
+			return nil, err
+		}
+	}
+	c.prefetchTransactions(transactions)
+	for index, transaction := range transactions {
 		change, err := c.state.Apply(transaction)
 		if err != nil {
 			return nil, err
 		}
-		change.Encoded = encodedTransactions.ScanNext()
-		c.state.Compact(change.AppendLiveTasks(make([]ledger.EncodedTask, 0, 1)))
+		change.Encoded = chunk[index]
 		c.planner.Observe(change)
 		c.finished.add(transaction)
-		changes[index] = change
+		changes = append(changes, change)
 	}
-	// Without sessions this is too little work for another goroutine.
-	c.addPublisherJob(0, func(p *publisher) { p.publishChanges(changes) })
+	c.state.Compact(liveTasks)
 	return changes, nil
 }

@@ -120,7 +120,7 @@ func (c *Core) runQueue(class commandClass) error {
 			c.refuseOverdue(class, now)
 			break
 		}
-		chunk = queue.popChunk(chunk[:0:class.getLimits().chunkSize])
+		chunk = queue.popChunk(chunk[:0:class.getLimits().chunkSize], now)
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
 		}

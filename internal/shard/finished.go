@@ -19,9 +19,11 @@ import (
 // the ledger, this set and the lookup cover every request ID.
 type finishedTasks struct {
 	floor uint64
-	// byRequest holds the tasks of order, under the hash of their key.
-	byRequest hashindex.Table[*ledgerpb.Task]
+	// byRequest holds the sequences of order, under the hash of each task's key.
+	byRequest hashindex.Table[uint64]
 	order     fifo[finishedTask]
+	// batches holds the committed transactions after floor. Decoded, they would be most of what the collector marks.
+	batches fifo[encodedBatch]
 	// nextFloor is the store's sequence at the last trim. Lagging by one trim
 	// keeps valid the lookups that are on their way to Submit.
 	nextFloor uint64
@@ -30,9 +32,11 @@ type finishedTasks struct {
 	prefetchSink prefetch.Sink
 }
 
-type finishedTask struct {
-	sequence, hash uint64
-	task           *ledgerpb.Task
+type finishedTask struct{ sequence, hash uint64 }
+
+type encodedBatch struct {
+	lastSequence uint64
+	transactions [][]byte
 }
 
 func newFinishedTasks(sequence uint64) finishedTasks {
@@ -43,25 +47,44 @@ func (f *finishedTasks) add(transaction *ledgerpb.Transaction) {
 	for _, task := range transaction.Tasks {
 		if ledger.IsFinished(task) {
 			hash := ledger.HashRequest(task.Tenant, task.RequestId)
-			f.byRequest.Insert(hash, task)
-			f.order.push(finishedTask{transaction.Sequence, hash, task})
+			f.byRequest.Insert(hash, transaction.Sequence)
+			f.order.push(finishedTask{transaction.Sequence, hash})
 		}
 	}
 }
 
-// find returns the last task with the given key and its hash, or nil.
-func (f *finishedTasks) find(key store.RequestKey, hash uint64) (last *ledgerpb.Task) {
-	f.byRequest.Find(hash, func(task *ledgerpb.Task) bool {
-		if task.Tenant == key.Tenant && task.RequestId == key.RequestID && task.Id > last.GetId() {
-			last = task
+// addCommitted takes the encodings of the transactions that follow previousSequence.
+func (f *finishedTasks) addCommitted(previousSequence uint64, transactions [][]byte) {
+	f.batches.push(encodedBatch{previousSequence + uint64(len(transactions)), transactions})
+}
+
+func (f *finishedTasks) decodeCommitted(sequence uint64) (*ledgerpb.Transaction, error) {
+	index, _ := slices.BinarySearchFunc(f.batches.list(), sequence, func(batch encodedBatch, sequence uint64) int { return cmp.Compare(batch.lastSequence, sequence) })
+	batch, transaction := f.batches.list()[index], &ledgerpb.Transaction{}
+	return transaction, transaction.UnmarshalVT(batch.transactions[len(batch.transactions)-1-int(batch.lastSequence-sequence)])
+}
+
+// findRecentTask returns the last task with the given key and its hash that finished after the floor, or nil.
+func (c *Core) findRecentTask(key store.RequestKey, hash uint64) (last *ledgerpb.Task, err error) {
+	c.finished.byRequest.Find(hash, func(sequence uint64) bool {
+		var transaction *ledgerpb.Transaction
+		if sequence > c.committedSequence {
+			transaction = c.pipeline.uncommitted.list()[sequence-c.committedSequence-1].Transaction
+		} else if transaction, err = c.finished.decodeCommitted(sequence); err != nil {
+			return true
+		}
+		for _, task := range transaction.Tasks {
+			if ledger.IsFinished(task) && task.Tenant == key.Tenant && task.RequestId == key.RequestID && task.Id > last.GetId() {
+				last = task
+			}
 		}
 		return false
 	})
-	return last
+	return last, err
 }
 
 func (f *finishedTasks) remove(finished finishedTask) {
-	f.byRequest.Delete(finished.hash, func(task *ledgerpb.Task) bool { return task == finished.task })
+	f.byRequest.Delete(finished.hash, func(sequence uint64) bool { return sequence == finished.sequence })
 }
 
 func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) }
@@ -81,6 +104,9 @@ func (f *finishedTasks) trim(writtenSequence uint64) {
 		floor = min(floor, call.lookup.Sequence)
 	}
 	f.floor, f.nextFloor = max(f.floor, floor), writtenSequence
+	for f.batches.count() > 0 && f.batches.list()[0].lastSequence <= f.floor {
+		f.batches.pop()
+	}
 	expiredCount, _ := slices.BinarySearchFunc(f.order.list(), f.floor+1, func(task finishedTask, sequence uint64) int { return cmp.Compare(task.sequence, sequence) })
 	hashes := make([]uint64, 0, ledger.PrefetchCount)
 	for ; expiredCount > 0; expiredCount -= len(hashes) {
@@ -126,7 +152,10 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 		return nil, nil
 	}
 	key := getRequestKey(queued.command)
-	task := c.finished.find(key, queued.requestHash)
+	task, err := c.findRecentTask(key, queued.requestHash)
+	if err != nil {
+		return nil, err
+	}
 	if lookup := queued.call.lookup; task == nil && lookup != nil && lookup.Sequence >= c.finished.floor {
 		task = lookup.Tasks[queued.index]
 	} else if task == nil {

@@ -25,9 +25,11 @@ type proposer struct {
 
 // proposal is an entry that has not committed.
 type proposal struct {
-	entry     []byte
-	changes   []*ledger.Change
-	liveTasks []ledger.EncodedTask
+	entry   []byte
+	changes []*ledger.Change
+	// encodedTransactions and liveTasks spare Step from reading the changes again.
+	encodedTransactions [][]byte
+	liveTasks           []ledger.EncodedTask
 }
 
 func (p *proposer) addChanges(changes []*ledger.Change) {
@@ -57,12 +59,12 @@ func (p *proposer) proposeBatch(changes []*ledger.Change) (changeCount int, err 
 	if err != nil {
 		return 0, err
 	}
-	liveTasks := make([]ledger.EncodedTask, 0, changeCount)
-	for _, change := range changes[:changeCount] {
-		liveTasks = change.AppendLiveTasks(liveTasks)
+	encodedTransactions, liveTasks := make([][]byte, changeCount), make([]ledger.EncodedTask, 0, changeCount)
+	for index, change := range changes[:changeCount] {
+		encodedTransactions[index], liveTasks = change.Encoded, change.AppendLiveTasks(liveTasks)
 	}
 	p.mutex.Lock()
-	p.proposals.push(proposal{entry, changes[:changeCount], liveTasks})
+	p.proposals.push(proposal{entry, changes[:changeCount], encodedTransactions, liveTasks})
 	p.byteCount += len(entry)
 	p.mutex.Unlock()
 	return changeCount, p.log.Propose(p.term, entry)

@@ -67,7 +67,15 @@ func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
 	return classControl, ""
 }
 
-// commandQueue is a bounded queue that serves its tenants in rotation.
+// A queue begins to rotate when it has maxOrderedCommands, or one has waited for maxOrderedWait milliseconds.
+const (
+	maxOrderedCommands = 1 << 12
+	maxOrderedWait     = 30
+)
+
+// commandQueue is a bounded queue. It serves commands in order of arrival until it
+// is congested, and then its tenants in rotation until it is empty. Rotation after
+// every short stall would leave the whole backlog to the busiest tenants, for several times as long.
 //
 // A tenant may queue as many commands as the whole queue still has room for.
 // One tenant that floods therefore gets half the capacity, n of them get
@@ -75,6 +83,8 @@ func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
 type commandQueue struct {
 	capacity int
 	length   int
+	// arrivals holds the commands while the queue does not rotate.
+	arrivals fifo[*queuedCommand]
 	// byTenant is indexed by queuedCommand.tenantHash, and rotation holds the first command of each tenant.
 	byTenant     hashindex.Table[tenantQueue]
 	rotation     fifo[*queuedCommand]
@@ -89,6 +99,24 @@ type tenantQueue struct {
 
 // push returns false if the tenant's share is full.
 func (q *commandQueue) push(command *queuedCommand) bool {
+	if q.arrivals.count() == maxOrderedCommands {
+		q.beginRotation()
+	}
+	if q.rotation.count() > 0 {
+		return q.pushForTenant(command)
+	}
+	q.arrivals.push(command)
+	q.length++
+	return true
+}
+
+func (q *commandQueue) beginRotation() {
+	for q.length = 0; q.arrivals.count() > 0; {
+		q.pushForTenant(q.arrivals.pop())
+	}
+}
+
+func (q *commandQueue) pushForTenant(command *queuedCommand) bool {
 	switch queue := q.byTenant.Find(command.tenantHash, nil); {
 	case queue == nil && q.length < q.capacity:
 		q.byTenant.Insert(command.tenantHash, tenantQueue{command, 1})
@@ -104,10 +132,18 @@ func (q *commandQueue) push(command *queuedCommand) bool {
 }
 
 // peek returns the command that pop would.
-func (q *commandQueue) peek() *queuedCommand { return q.rotation.list()[0] }
+func (q *commandQueue) peek() *queuedCommand {
+	if q.arrivals.count() > 0 {
+		return q.arrivals.list()[0]
+	}
+	return q.rotation.list()[0]
+}
 
 // popChunk fills chunk, up to its capacity, with the next commands.
-func (q *commandQueue) popChunk(chunk []*queuedCommand) []*queuedCommand {
+func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedCommand {
+	if q.arrivals.count() > 0 && now-q.peek().call.arrivalTime >= maxOrderedWait {
+		q.beginRotation()
+	}
 	// Commands that have waited are in no cache.
 	heads, hashes := q.rotation.list()[:min(cap(chunk), q.rotation.count())], make([]uint64, 0, ledger.PrefetchCount)
 	q.prefetchSink = prefetch.Structs(heads)
@@ -123,6 +159,9 @@ func (q *commandQueue) popChunk(chunk []*queuedCommand) []*queuedCommand {
 
 // pop requires a nonempty queue.
 func (q *commandQueue) pop() *queuedCommand {
+	if q.length--; q.arrivals.count() > 0 {
+		return q.arrivals.pop()
+	}
 	command := q.rotation.pop()
 	if command.next == nil {
 		q.byTenant.Delete(command.tenantHash, nil)
@@ -131,50 +170,5 @@ func (q *commandQueue) pop() *queuedCommand {
 		q.rotation.push(command.next)
 		command.next = nil
 	}
-	q.length--
 	return command
-}
-
-// fifo is a first-in, first-out queue that reuses its array.
-type fifo[T any] struct {
-	items []T
-	head  int
-}
-
-func (f *fifo[T]) count() int { return len(f.items) - f.head }
-
-// list returns the items, oldest first.
-func (f *fifo[T]) list() []T { return f.items[f.head:] }
-
-func (f *fifo[T]) push(item T) {
-	if len(f.items) == cap(f.items) && f.head >= f.count() {
-		count := copy(f.items, f.list())
-		clear(f.items[count:])
-		f.items, f.head = f.items[:count], 0
-	}
-	f.items = append(f.items, item)
-}
-
-func (f *fifo[T]) pop() T {
-	item := f.items[f.head]
-	f.discard(1)
-	return item
-}
-
-// discard removes the oldest count items.
-func (f *fifo[T]) discard(count int) {
-	clear(f.list()[:count])
-	if f.head += count; f.head == len(f.items) {
-		// The start of the array is the most likely to be in the cache.
-		f.items, f.head = f.items[:0], 0
-	}
-}
-
-// popLast removes the newest item.
-func (f *fifo[T]) popLast() T {
-	last := len(f.items) - 1
-	item := f.items[last]
-	clear(f.items[last:])
-	f.items = f.items[:last]
-	return item
 }
