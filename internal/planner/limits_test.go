@@ -98,6 +98,25 @@ func TestSlowOscillationSpeedsUpJobsWithoutDecisions(t *testing.T) {
 	expectEqual(t, "power after the oscillation", s.sumPower("task"), 1800)
 }
 
+func TestReelectedLeaderReleasesNoOutdatedLimits(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for _, powerWatts := range []int64{1300, 2000, 1300, 2000} {
+		s.publish("p0-c0", powerWatts)
+		s.advance(second)
+	}
+	otherLeader := New(s.state)
+	otherLeader.BecomeLeader(s.now)
+	otherLeader.Execute(s.now, newPublishCommand(s.newPublication("p0-c0", 700)))
+	for _, change := range otherLeader.TakeChanges() {
+		s.planner.Observe(change)
+	}
+
+	s.planner.BecomeLeader(s.now)
+	s.advance(minute)
+
+	expectEqual(t, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power, 700*watt)
+}
+
 func TestRampRedecidesFewTasks(t *testing.T) {
 	const taskCount = 60
 	s := newTestShard(t, 1, 1)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -29,6 +30,8 @@ type oscillation struct {
 	// published holds the limits that the ledger's are kept below, or nil. Only the
 	// leader has them; after a failover, the cell's next publication ends the damping.
 	published []*ledgerpb.LimitStep
+	// publishedWith is their publication. Another leader may have committed a newer one since, or this one may have been reverted.
+	publishedWith *ledgerpb.Telemetry
 }
 
 // hasSteppedDown reports whether a limit of after is a step below that of before.
@@ -71,7 +74,7 @@ func (o *oscillation) getReleaseTime() int64 {
 // dampLimits returns the limits for the ledger, given the cell's published limits and its next telemetry.
 func (c *cellEntry) dampLimits(now int64, published []*ledgerpb.LimitStep, telemetry *ledgerpb.Telemetry) []*ledgerpb.LimitStep {
 	o, restoreAt := &c.cut.oscillation, c.cut.restoreAt
-	o.published = nil
+	o.published, o.publishedWith = nil, telemetry
 	switch {
 	case o.isActive(now):
 		o.published, restoreAt = published, restoreTimes{now + oscillationHorizon, now + oscillationHorizon}
@@ -87,7 +90,8 @@ func (c *cellEntry) dampLimits(now int64, published []*ledgerpb.LimitStep, telem
 // releaseLimits gives a cell whose oscillation has ended its published limits.
 func (p *Planner) releaseLimits(now int64, cell *cellEntry) {
 	record, o := copyCell(cell.Record), &cell.cut.oscillation
-	if record.Limits, o.published = o.published, nil; !record.TelemetryStale {
+	record.Limits, o.published = o.published, nil
+	if !record.TelemetryStale && ledger.ComparePublications(record.Telemetry, o.publishedWith) == 0 {
 		_ = p.commitLimits(now, []limitUpdate{{cell: cell, record: record}})
 	}
 }
