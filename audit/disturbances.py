@@ -66,6 +66,15 @@ class Disturber:
         with self.cut_below_safety_share():
             time.sleep(GRACE_SECONDS + 2)
 
+    def oscillate_limits(self) -> None:
+        for factor in (0.7, 1, 0.7, 1, 0.7):
+            self.set_limit(self.platforms, factor)
+            time.sleep(1.5)
+
+    def inject_oscillation(self) -> None:
+        self.oscillate_limits()
+        self.set_limit(self.platforms, 1)
+
     def inject_heat_ramp(self) -> None:
         self.change_limit(self.platforms, {"heatFactor": 0.4, "ramp": "4s"})
         time.sleep(4 + GRACE_SECONDS + 1)

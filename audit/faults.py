@@ -182,6 +182,17 @@ class Injector(Disturber):
             )
             time.sleep(0.5)
 
+    def inject_cut_between_leaderships(self) -> None:
+        """A leader damps an oscillation, misses the next cut as a follower, and leads again."""
+        self.oscillate_limits()
+        shard = self.get_shards()[0]
+        self.run_command("cluster", "transfer-leadership")
+        self.set_limit(self.platforms, 0.3)
+        time.sleep(2)
+        self.run_command("cluster", "transfer-leadership", shard["leader"])
+        time.sleep(GRACE_SECONDS + 1)
+        self.set_limit(self.platforms, 1)
+
     def inject_terminate_processes(self) -> None:
         self.restart_processes([*self.choose_minority(), *self.choose_agents(3)], 1, signal.SIGTERM)
 
