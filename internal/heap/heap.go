@@ -16,10 +16,11 @@ import (
 const (
 	allocatedMetric = "/gc/heap/allocs:bytes"
 	tuneInterval    = 100 * time.Millisecond
-	// A collection starts once the heap has grown by minGrowthPercent and
-	// minHeadroomBytes, and either collectionInterval has passed or it has grown by maxHeadroomBytes.
+	// A collection starts once the heap has grown by minGrowthPercent and minHeadroomBytes. Within
+	// collectionInterval of the last, it must also have grown by maxHeadroomBytes and reached busyHeapBytes.
 	collectionInterval = 2 * time.Second
-	maxHeadroomBytes   = 1536 << 20
+	busyHeapBytes      = 1280 << 20
+	maxHeadroomBytes   = 384 << 20
 	minHeadroomBytes   = 16 << 20
 	minGrowthPercent   = 50
 	// The runtime's own goal is this many times the headroom, as a backstop.
@@ -78,7 +79,7 @@ func computeHeadroom(liveBytes, minimumBytes uint64) uint64 {
 // isCollectionDue takes the bytes allocated, and the time elapsed, since the last collection started.
 func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration) bool {
 	if elapsed < collectionInterval {
-		return allocatedBytes >= computeHeadroom(liveBytes, maxHeadroomBytes)
+		return allocatedBytes >= computeHeadroom(liveBytes, maxHeadroomBytes) && liveBytes+allocatedBytes >= busyHeapBytes
 	}
 	return allocatedBytes >= computeHeadroom(liveBytes, minHeadroomBytes)
 }

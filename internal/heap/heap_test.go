@@ -17,7 +17,8 @@ func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
 		"idle":                      {4 << 20, 8 << 20, time.Hour, false},
 		"small heap, too soon":      {100 << 20, 300 << 20, time.Second, false},
 		"small heap, interval over": {100 << 20, 300 << 20, collectionInterval, true},
-		"small heap, burst":         {100 << 20, maxHeadroomBytes, time.Second, true},
+		"small heap, burst":         {100 << 20, busyHeapBytes - 100<<20, time.Second, true},
+		"medium heap, burst":        {busyHeapBytes, maxHeadroomBytes, time.Second, false},
 		"large heap, little growth": {8 << 30, 3 << 30, time.Hour, false},
 		"large heap, grown by half": {8 << 30, 4 << 30, time.Second, true},
 	} {
@@ -49,9 +50,6 @@ func TestPrefaultedPagesAreResidentAndUnchanged(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { _ = unix.Munmap(block) }()
-	if err := unix.Madvise(block[:1], unix.MADV_POPULATE_WRITE); err != nil {
-		t.Skipf("MADV_POPULATE_WRITE needs Linux 5.14: %v", err)
-	}
 	block[0] = 7
 	reserved := reservation{addresses: []uintptr{uintptr(unsafe.Pointer(&block[0]))}, hugeCount: 1}
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -62,11 +63,20 @@ func (r *reservation) prefaultPages(startOffset, endOffset uint64) {
 	threads.SetLimit(prefaultThreads)
 	for offset := startOffset - startOffset%hugePageBytes; offset < min(endOffset, uint64(r.hugeCount)*reservedBlockBytes); offset += hugePageBytes {
 		threads.Go(func() error {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.addresses[offset/reservedBlockBytes]+uintptr(offset%reservedBlockBytes), hugePageBytes, unix.MADV_POPULATE_WRITE)
+			touchPage(r.addresses[offset/reservedBlockBytes] + uintptr(offset%reservedBlockBytes))
 			return nil
 		})
 	}
 	_ = threads.Wait()
+}
+
+// touchPage adds 0 to a word that may be free or in use. MADV_POPULATE_WRITE would hold a lock that the
+// runtime's mmap waits for. The collector must not find the pointer, so it lives across no call.
+//
+//go:nocheckptr
+//go:noinline
+func touchPage(address uintptr) {
+	atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0)
 }
 
 // adviseBlocks asks for huge pages in the lowest blocks, which the runtime uses first, and
