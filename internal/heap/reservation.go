@@ -63,7 +63,9 @@ func (r *reservation) prefaultPages(startOffset, endOffset uint64) {
 	threads.SetLimit(prefaultThreads)
 	for offset := startOffset - startOffset%hugePageBytes; offset < min(endOffset, uint64(r.hugeCount)*reservedBlockBytes); offset += hugePageBytes {
 		threads.Go(func() error {
-			touchPage(r.addresses[offset/reservedBlockBytes] + uintptr(offset%reservedBlockBytes))
+			for page := offset; page < offset+hugePageBytes; page += uint64(unix.Getpagesize()) {
+				touchPage(r.addresses[page/reservedBlockBytes] + uintptr(page%reservedBlockBytes))
+			}
 			return nil
 		})
 	}

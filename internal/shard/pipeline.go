@@ -13,7 +13,7 @@ import (
 // nothing waits.
 const (
 	maxSmallEntries = 2
-	minBatchChanges = 128
+	minBatchChanges = 1024
 	maxHoldTime     = 3
 )
 
