@@ -31,4 +31,10 @@ A token's ID is derived from the key, so a repeated `CreateToken` returns the sa
 
 - An attempt that is delayed past tens of thousands of later writes.
 - A call that a server refuses before it builds a command, such as the drain of an unknown cell or the cancellation of an unknown task. Its twin takes effect, once, if that record appears in between.
-- A delayed `TransferLeadership` moves the leader, and the reconciler moves it back.
+- `TransferLeadership` acts outside the ledger, so it checks for its record first. A server that stalls between the two can still move a leader late.
+
+## A request ID that is tied to a shard stays so
+
+An interrupted submission may leave a pointer without a task. Another spec under that ID is then refused if the pointer's shard cannot run it. We looked at redirecting the pointer.
+That needs the old owner to promise never to accept the request, since the interrupted attempt may still arrive there, so it needs a tombstone and a second commit. The gain is
+nothing that a client can rely on: after `unavailable` the first spec may have been accepted, and the second must expect a refusal anyway. The same spec always succeeds.

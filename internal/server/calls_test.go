@@ -107,6 +107,17 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 			}
 		}
 	})
+	t.Run("TransferLeadership", func(t *testing.T) {
+		c.waitForStatus("shard 0 has converged", func(cluster *umbrav1.GetClusterResponse) bool { return cluster.Shards[0].Converged })
+		deliver := c.recordAttempt(func(operator *client.Client) {
+			requireValue(operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s1"}))
+		})
+		requireValue(c.operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s2"}))
+		requireValue(deliver())
+		if leader := c.waitForLeader(0); leader != "s2" {
+			t.Errorf("leader = %s, expected s2", leader)
+		}
+	})
 	t.Run("CreateToken", func(t *testing.T) {
 		var created *umbrav1.CreateTokenResponse
 		deliver := c.recordAttempt(func(operator *client.Client) {

@@ -126,6 +126,10 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 	if err != nil {
 		return nil, err
 	}
+	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d", request.Shard))
+	if isRepeated, err := s.isCallRecorded(ctx, audit); isRepeated || err != nil {
+		return &umbrav1.TransferLeadershipResponse{Leader: leader}, err
+	}
 	transfer, err := callServer(s.Server, leader, func(control serverpb.ControlServiceClient) (*umbrav1.TransferLeadershipResponse, error) {
 		return control.TransferLeadership(ctx, request)
 	})
@@ -133,7 +137,6 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 		return nil, err
 	}
 	// The new leader becomes the preferred one, or the reconciler would undo the transfer.
-	audit := newOperatorAudit(ctx, fmt.Sprintf("shard %d", request.Shard))
 	audit.Target += " to " + transfer.Leader
 	_, err = s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
 		replicas := edited.Shards[request.Shard].Replicas
