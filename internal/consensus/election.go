@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// rankInterval, plus two round trips, separates the campaigns of consecutive ranks.
+	// rankInterval, plus two round trips and a sync, separates the campaigns of consecutive ranks.
 	rankInterval       = 20 * time.Millisecond
 	maxPreVoteInterval = 200 * time.Millisecond
 	maxVoteTimeout     = 8 * electionTimeout
@@ -118,7 +118,7 @@ func (n *Node) computeRankInterval() time.Duration {
 			roundTrip = max(roundTrip, peer.roundTrip)
 		}
 	}
-	return rankInterval + 2*roundTrip
+	return rankInterval + 2*roundTrip + n.writes.recentDuration
 }
 
 func (n *Node) addJitter(duration time.Duration) time.Duration {
@@ -168,7 +168,7 @@ func (n *Node) adjustCampaignTime(request *raftpb.Message) {
 // and two round trips however slow those are.
 func (n *Node) extendVoteTimeout() time.Duration {
 	n.election.voteTimeout = min(max(2*n.election.voteTimeout, electionTimeout/2), maxVoteTimeout)
-	return n.addJitter(n.election.voteTimeout)
+	return n.addJitter(n.election.voteTimeout) + 4*n.writes.recentDuration
 }
 
 // recordRejection shortens the wait after what is probably a split vote.

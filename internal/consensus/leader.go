@@ -64,7 +64,7 @@ func (n *Node) tickLeader() {
 	switch deadline := n.leadership.transferDeadline; {
 	case deadline != 0 && n.uptime >= deadline:
 		n.stepDown("the leadership transfer timed out")
-	case n.isWriteStuck(diskStallTimeout) && n.hasQuorumWithout(n.name, n.membership.GetVoters(), Survey{}):
+	case n.isWriteStuck(diskStallTimeout) && n.hasFasterMajority():
 		n.stepDown("the disk is stalled or failing")
 	case deadline == 0 && !n.clock.isTrusted && n.TransferLeadership("") != nil && n.isReady():
 		// An unready leader stays, since it may be the only one that can bring a
@@ -74,6 +74,19 @@ func (n *Node) tickLeader() {
 		n.leadership.heartbeatAt = n.uptime + heartbeatInterval
 		n.raft.Tick()
 	}
+}
+
+// hasFasterMajority reports whether the other voters would commit much sooner without
+// this replica's current write. If every disk is slow, an election only adds its own syncs.
+func (n *Node) hasFasterMajority() bool {
+	voters, fasterCount := n.membership.GetVoters(), 0
+	for _, name := range voters {
+		peer := n.peers.getPeer(name)
+		if n.isHealthy(peer) && n.isWriteStuck(stallFactor*time.Duration(peer.pong.GetWriteNanoseconds())) {
+			fasterCount++
+		}
+	}
+	return fasterCount >= computeMajority(len(voters))
 }
 
 func (n *Node) stepDown(reason string) {

@@ -38,6 +38,10 @@ const (
 const (
 	diskHealthTimeout = 900 * time.Millisecond
 	diskStallTimeout  = 1200 * time.Millisecond
+	// A leader steps down only for a majority whose writes are stallFactor times as fast as its own.
+	stallFactor = 4
+	// maxWriteEstimate bounds the delay that one long stall adds to a later election.
+	maxWriteEstimate = 3 * time.Second
 )
 
 // Flow control.

@@ -103,6 +103,7 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 		ClockTrusted:        n.clock.isTrusted,
 		DiskHealthy:         n.isDiskHealthy(),
 		Membership:          n.newestMembership,
+		WriteNanoseconds:    int64(n.writes.recentDuration),
 	}
 	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
 		// Whatever a leader has not yet synced, it appended in its own term.

@@ -32,6 +32,8 @@ type writeQueue struct {
 	startedAt    time.Duration
 	retryAt      time.Duration
 	durableState *consensuspb.State
+	// recentDuration is an estimate that rises at once, and falls by a quarter with each faster write.
+	recentDuration time.Duration
 }
 
 // Write is a batch of disk work. Execute it, on any goroutine, and then pass it
@@ -148,6 +150,9 @@ func (n *Node) CompleteWrite(write *Write) {
 		n.logger.Error("cannot write the log", "error", write.err)
 		queue.retryAt = n.uptime + writeRetryInterval
 		return
+	}
+	if queue.retryAt == 0 {
+		queue.recentDuration = max(min(n.uptime-queue.startedAt, maxWriteEstimate), queue.recentDuration*3/4)
 	}
 	queue.current, queue.retryAt = nil, 0
 	for i, record := range write.records {

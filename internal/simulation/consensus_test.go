@@ -132,6 +132,18 @@ func TestStallOfSharedStorageCausesNoElection(t *testing.T) {
 	})
 }
 
+func TestSlowDisksOnEveryServerCauseNoElectionAndPreventNone(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		expectedTerm := leader.readyTerm
+		c.syncLatency = time.Second
+		c.runFor(20 * time.Second)
+		c.require(leader.readyTerm == expectedTerm, "readyTerm = %d, expected %d", leader.readyTerm, expectedTerm)
+		leader.server.crash(true)
+		// Two syncs may be pending, and an election adds three. Each takes up to 2 s.
+		c.waitForSuccessor(11*time.Second, leader)
+	})
+}
+
 func TestLeaderWithFullDiskStepsDownAndRecovers(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
 		leader.server.storage.disk.IsFull = true

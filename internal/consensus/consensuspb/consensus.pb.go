@@ -458,8 +458,10 @@ type Pong struct {
 	ClockTrusted        bool        `protobuf:"varint,11,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
 	DiskHealthy         bool        `protobuf:"varint,12,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`
 	Membership          *Membership `protobuf:"bytes,13,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The duration of the sender's recent writes.
+	WriteNanoseconds int64 `protobuf:"varint,14,opt,name=write_nanoseconds,json=writeNanoseconds,proto3" json:"write_nanoseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -581,6 +583,13 @@ func (x *Pong) GetMembership() *Membership {
 		return x.Membership
 	}
 	return nil
+}
+
+func (x *Pong) GetWriteNanoseconds() int64 {
+	if x != nil {
+		return x.WriteNanoseconds
+	}
+	return 0
 }
 
 // Resignation says that the sender no longer leads the term.
@@ -715,7 +724,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xed\x03\n" +
+	"membership\"\x9a\x04\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -735,7 +744,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fdisk_healthy\x18\f \x01(\bR\vdiskHealthy\x12;\n" +
 	"\n" +
 	"membership\x18\r \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"!\n" +
+	"membership\x12+\n" +
+	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\"!\n" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +
