@@ -88,6 +88,7 @@ func (c *cell) publish(forecast ...*ledgerpb.LimitStep) {
 		RatedPower: ratedPower, RatedHeat: ratedHeat, BackplaneBytesPerSecond: c.fleet.linkRate, TransferHeat: transferHeat, Degraded: c.isDegraded,
 	}
 	publications := []*ledgerpb.Publication{{Cell: c.name, Platform: c.platform, Telemetry: telemetry, Forecast: forecast}}
+	c.shard.publishedLimits[c.name] = append(c.shard.publishedLimits[c.name], append([]*ledgerpb.LimitStep{limit}, forecast...))
 	command := &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: publications}}}
 	c.fleet.execute(c.name, c.shard, command, func(*ledgerpb.Result) {
 		c.acknowledgedSequence = max(c.acknowledgedSequence, telemetry.Sequence)
@@ -126,6 +127,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "degraded cell", inject: onCell((*cell).injectDegradation), isOnCells: true},
 		{name: "drained cell", inject: onCell((*cell).injectDrain), isOnCells: true},
 		{name: "limit cut", inject: onCell((*cell).injectCut), isOnCells: true},
+		{name: "limit oscillation", inject: onCell((*cell).injectOscillation), isOnCells: true},
 		{name: "limit forecast", inject: onCell((*cell).injectForecast), isOnCells: true},
 	}
 }
@@ -201,6 +203,20 @@ func (c *cell) injectDrain(time.Duration) func() {
 func (c *cell) injectCut(time.Duration) func() {
 	c.setLimit(world.DrawOne[int64](c.fleet.World, 65, 40, 5))
 	return func() { c.setLimit(100) }
+}
+
+// injectOscillation steps the limit at random. The planner keeps state about that outside the ledger, so the leader changes too.
+func (c *cell) injectOscillation(time.Duration) func() {
+	w, oscillator := c.fleet, c.fleet.StartProcess(func() {})
+	oscillator.Repeat(w.DrawDuration(100*time.Millisecond, time.Second), func() {
+		if c.setLimit(world.DrawOne[int64](w.World, 100, 100, 65, 40)); w.DrawPercent(10) {
+			w.transferLeadership(0)
+		}
+	})
+	return func() {
+		oscillator.Kill()
+		c.setLimit(100)
+	}
 }
 
 // injectForecast announces a cut, which then comes as announced, deeper, or not at all.

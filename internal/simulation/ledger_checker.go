@@ -36,6 +36,8 @@ type ledgerChecker struct {
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
 	callIDs []uint64
+	// publishedLimits holds each cell's publications, in order.
+	publishedLimits map[string][][]*ledgerpb.LimitStep
 }
 
 type versionKey struct{ id, epoch, sequence uint64 }
@@ -48,7 +50,7 @@ func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
-		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{},
+		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{}, publishedLimits: map[string][][]*ledgerpb.LimitStep{},
 	}
 }
 
@@ -100,6 +102,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	for _, cell := range transaction.Cells {
 		c.Logf("ledger %d #%d: cell %v", l.id, l.sequence, cell)
 		l.cells[cell.Name], changedCells = cell, append(changedCells, cell.Name)
+		l.checkLimits(cell)
 	}
 	for _, object := range transaction.Objects {
 		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
@@ -266,6 +269,30 @@ func (l *ledgerChecker) recordDeletion(id uint64, content *ledgerpb.Content, cel
 	}
 }
 
+// checkLimits checks that a cell's present and future limits are within the publication that its record names.
+func (l *ledgerChecker) checkLimits(cell *ledgerpb.Cell) {
+	if cell.Telemetry == nil {
+		return
+	}
+	published := l.publishedLimits[cell.Name][cell.Telemetry.Sequence-1]
+	for _, step := range slices.Concat(cell.Limits, published) {
+		time := max(l.time, step.Start)
+		if actual, limit := findLimitStep(cell.Limits, time), findLimitStep(published, time); actual.Power > limit.Power || actual.Heat > limit.Heat {
+			l.cluster.Failf("P2: %s has the limit {%v} at %d, above {%v} of its publication %d", cell.Name, actual, time, limit, cell.Telemetry.Sequence)
+		}
+	}
+}
+
+// findLimitStep returns the step that holds at time, or nil if there are no steps.
+func findLimitStep(steps []*ledgerpb.LimitStep, time int64) (limit *ledgerpb.LimitStep) {
+	for index, step := range steps {
+		if index == 0 || step.Start <= time {
+			limit = step
+		}
+	}
+	return limit
+}
+
 // checkBudget checks a cell's reservations, which change only at the listed times, against its limits.
 func (l *ledgerChecker) checkBudget(cell *ledgerpb.Cell) {
 	if cell == nil {
@@ -298,12 +325,7 @@ func (l *ledgerChecker) listSegments(cellName string) (segments []*ledgerpb.Segm
 }
 
 func (l *ledgerChecker) checkBudgetAt(cell *ledgerpb.Cell, segments []*ledgerpb.Segment, time int64) {
-	var limit *ledgerpb.LimitStep
-	for index, step := range cell.Limits {
-		if index == 0 || step.Start <= time {
-			limit = step
-		}
-	}
+	limit := findLimitStep(cell.Limits, time)
 	var power, heat int64
 	for _, segment := range segments {
 		if segment.Start <= time && time < segment.End {
