@@ -23,10 +23,12 @@ const testTimeout = 30 * time.Second
 
 // testCluster runs hosts on loopback TCP and real files.
 type testCluster struct {
-	t       testing.TB
-	limits  Limits
-	mutex   sync.Mutex
-	servers map[string]*testServer
+	t      testing.TB
+	limits Limits
+	// onSnapshot is passed to the machines that start later.
+	onSnapshot func()
+	mutex      sync.Mutex
+	servers    map[string]*testServer
 }
 
 type testServer struct {
@@ -53,6 +55,8 @@ type testMachine struct {
 	readyTerm  uint64
 	readTicket uint64
 	onEntry    atomic.Pointer[func(data []byte)]
+	// onSnapshot, if set, runs when a snapshot has been received.
+	onSnapshot func()
 }
 
 func newTestCluster(t testing.TB, limits Limits, names ...string) *testCluster {
@@ -112,7 +116,7 @@ func (c *testCluster) dial(ctx context.Context, from, to string) (net.Conn, erro
 func (c *testCluster) startServer(name string, config GroupConfig, state machineState) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(c.t, err)
-	server := &testServer{name: name, directory: config.Directory, listener: listener, machine: &testMachine{state: state}}
+	server := &testServer{name: name, directory: config.Directory, listener: listener, machine: &testMachine{state: state, onSnapshot: c.onSnapshot}}
 	server.host = NewHost(HostConfig{
 		Name:   name,
 		Dial:   func(ctx context.Context, to string) (net.Conn, error) { return c.dial(ctx, name, to) },
@@ -291,6 +295,9 @@ func (m *testMachine) StageSnapshot(_ Position, source io.Reader) error {
 	data, err := io.ReadAll(source)
 	if err != nil {
 		return err
+	}
+	if m.onSnapshot != nil {
+		m.onSnapshot()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -115,6 +117,32 @@ func TestFollowerCatchesUpOnEvictedEntries(t *testing.T) {
 		if hasSnapshot := victim.group.Status().FirstIndex > 2; hasSnapshot != isLeaderLogDamaged {
 			t.Errorf("hasSnapshot = %v, expected %v", hasSnapshot, isLeaderLogDamaged)
 		}
+	}
+}
+
+func TestLargeSnapshotIsNotRepeated(t *testing.T) {
+	cluster := newTestCluster(t, smallLimits, "a", "b", "c")
+	expected := cluster.commitValues(strings.Repeat("x", 100*int(smallLimits.MaxRetainedBytes)), 1)
+	cluster.checkValues(expected)
+	var snapshotCount atomic.Int64
+	transfer, finishTransfer := context.WithCancel(t.Context())
+	cluster.onSnapshot = func() {
+		snapshotCount.Add(1)
+		<-transfer.Done()
+	}
+	victim := cluster.waitForFollower()
+	victim.stop()
+	cluster.startServer(victim.name, GroupConfig{Directory: t.TempDir()}, machineState{})
+	waitUntil(t, "a snapshot is received", func() bool { return snapshotCount.Load() > 0 })
+
+	expected = append(expected, cluster.commitValues(strings.Repeat("y", int(smallLimits.MaxRetainedBytes)), 10)...)
+	leader, _ := cluster.waitForLeader()
+	leader.group.update((*Node).Tick)
+	finishTransfer()
+
+	cluster.checkValues(expected)
+	if count := snapshotCount.Load(); count != 1 {
+		t.Errorf("snapshotCount = %d, expected 1", count)
 	}
 }
 

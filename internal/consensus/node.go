@@ -64,7 +64,7 @@ type Limits struct {
 	// RetainedBytes of entries always stay on disk. The default is 64 MiB.
 	RetainedBytes int64
 	// MaxRetainedBytes stay on a leader's disk to spare a lagging follower a
-	// snapshot. The default is 2 GiB.
+	// snapshot, and more during one (see computeRetentionLimit). The default is 2 GiB.
 	MaxRetainedBytes int64
 }
 

@@ -35,6 +35,8 @@ type peer struct {
 	clock     clockSample
 	// snapshotPing is the sequence of the last ping sent before a snapshot transfer to the peer ended.
 	snapshotPing uint64
+	// snapshotBytes of the latest snapshot were sent to the peer, which has not caught up since.
+	snapshotBytes int64
 }
 
 func (s *peerSet) getPeer(name string) *peer {
@@ -150,6 +152,9 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	n.checkConfirmation()
 	n.compareWithLeader(pong)
 	n.replaceLostLog(from)
+	if from.snapshotBytes > 0 && (!n.isLeader() || n.isCaughtUp(from.name)) {
+		from.snapshotBytes = 0
+	}
 	n.countGrants()
 }
 

@@ -55,6 +55,17 @@ func (n *Node) BeginSnapshot(to string, position Position) (Message, error) {
 	}}, err
 }
 
+// computeRetentionLimit adds the part of a snapshot that has been sent to MaxRetainedBytes.
+// With a fixed limit, the entries after a large snapshot would be gone by the time it
+// arrived, and so would those after the next one. A transfer that stalls adds nothing.
+func (n *Node) computeRetentionLimit() int64 {
+	var snapshotBytes int64
+	for _, name := range n.peers.contacts {
+		snapshotBytes = max(snapshotBytes, n.peers.getPeer(name).snapshotBytes)
+	}
+	return n.config.Limits.MaxRetainedBytes + snapshotBytes
+}
+
 // FinishSnapshot reports the end of a transfer that TakeSnapshotRequests asked for.
 func (n *Node) FinishSnapshot(to string, isDelivered bool) {
 	status := raft.SnapshotFailure

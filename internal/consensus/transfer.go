@@ -67,7 +67,23 @@ func (g *Group) sendSnapshot(ctx context.Context, to string) error {
 	}
 	defer conn.Close()
 	defer g.closeWhenUnreachable(ctx, conn, to)()
-	return writeSnapshot(conn, message, snapshot)
+	return writeSnapshot(&countingConn{Conn: conn, report: func(byteCount int64) {
+		g.update(func(node *Node) { node.peers.getPeer(to).snapshotBytes = byteCount })
+	}}, message, snapshot)
+}
+
+// countingConn reports the total of the bytes written after each write.
+type countingConn struct {
+	net.Conn
+	byteCount int64
+	report    func(byteCount int64)
+}
+
+func (c *countingConn) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	c.byteCount += int64(byteCount)
+	c.report(c.byteCount)
+	return byteCount, err
 }
 
 // closeWhenUnreachable closes conn when ctx ends or the peer stops answering pings,

@@ -205,7 +205,7 @@ func (n *Node) trimLog() {
 	if !isWorthCompacting() {
 		return
 	}
-	index = min(index, max(n.findSlowestFollowerIndex(), storage.findTailStart(limits.MaxRetainedBytes)))
+	index = min(index, max(n.findSlowestFollowerIndex(), storage.findTailStart(n.computeRetentionLimit())))
 	if !isWorthCompacting() {
 		return
 	}
