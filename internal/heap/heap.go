@@ -23,6 +23,8 @@ const (
 	maxHeadroomBytes   = 384 << 20
 	minHeadroomBytes   = 16 << 20
 	minGrowthPercent   = 50
+	// After a quiet time a collection also waits burstDuration, so that the burst that grew the heap, such as a cut, ends first.
+	burstDuration = 600 * time.Millisecond
 	// The runtime's own goal is this many times the headroom, as a backstop.
 	backstopFactor = 4
 	// minLiveBytes is the runtime's smallest heap, which also scales with the growth percent.
@@ -68,6 +70,8 @@ func paceCollections(ctx context.Context) {
 		if allocatedBytes := readMetric(allocatedMetric); isCollectionDue(liveBytes, allocatedBytes-startBytes, time.Since(startTime)) {
 			startTime, startBytes = time.Now(), allocatedBytes
 			runtime.GC()
+		} else if allocatedBytes-startBytes < computeHeadroom(liveBytes, minHeadroomBytes) && time.Since(startTime) > collectionInterval-burstDuration {
+			startTime = time.Now().Add(burstDuration - collectionInterval)
 		}
 	}
 }

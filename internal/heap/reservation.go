@@ -22,7 +22,9 @@ const (
 	spareHugeBytes = 192 << 20
 	hugePageBytes  = 2 << 20
 	// A process that allocates minPrefaultBytes in a tuneInterval keeps room for prefaultIntervals of that resident.
-	minPrefaultBytes  = 8 << 20
+	minPrefaultBytes = 256 << 10
+	// It also keeps room for a sudden burst, such as a cut: as much as it uses, up to maxBurstBytes.
+	maxBurstBytes     = 96 << 20
 	prefaultIntervals = 3
 	prefaultThreads   = 4
 )
@@ -43,7 +45,7 @@ func (r *reservation) followHeap(ctx context.Context) {
 		newBytes := readMetric(allocatedMetric) - lastBytes
 		lastBytes += newBytes
 		if r.adviseBlocks(usedBytes + freeBytes); newBytes >= minPrefaultBytes {
-			r.prefaultPages(usedBytes+freeBytes, usedBytes+prefaultIntervals*newBytes)
+			r.prefaultPages(usedBytes+freeBytes, usedBytes+max(prefaultIntervals*newBytes, min(usedBytes, maxBurstBytes)))
 		}
 	}
 }

@@ -24,6 +24,8 @@ type LimitStep struct {
 	Cells int     `json:"cells"`
 	// CommitMilliseconds is the time until a watcher had the new limit of the last cell. It is 0 for a forecast step.
 	CommitMilliseconds *float64 `json:"commit_ms"`
+	// AcknowledgedMilliseconds is the time until the publisher knew that the last of those limits had committed.
+	AcknowledgedMilliseconds *float64 `json:"acknowledged_ms,omitempty"`
 	// MeterMilliseconds is, for a cut, the time until the last cell's draw and heat were within its new limit.
 	MeterMilliseconds *float64 `json:"meter_ms,omitempty"`
 	// FillSeconds is, for an opening, the time until 90% of the added power or heat budget was drawn.
@@ -107,6 +109,18 @@ func findCommitTime(cell *history.Cell, step history.Step, isReflected func(hist
 	return history.Never
 }
 
+// findAcknowledgementDelay returns the time from start until every publication
+// that was pending within [start, end] was acknowledged, or history.Never if none was.
+func (b *builder) findAcknowledgementDelay(start, end time.Duration) time.Duration {
+	var delay time.Duration
+	for _, publication := range b.run.Publications {
+		if publication.Sent <= end {
+			delay = max(delay, publication.Committed-start)
+		}
+	}
+	return cmp.Or(delay, history.Never)
+}
+
 func (b *builder) summarizeLimitSteps() []*LimitStep {
 	convertDelay := func(delay time.Duration) *float64 {
 		if delay > history.Never/2 {
@@ -115,8 +129,11 @@ func (b *builder) summarizeLimitSteps() []*LimitStep {
 		return new(toMilliseconds(delay))
 	}
 	steps := []*LimitStep{}
-	for _, step := range b.limitSteps {
+	for key, step := range b.limitSteps {
 		steps, step.CommitMilliseconds = append(steps, step), convertDelay(step.commitDelay)
+		if step.CommitMilliseconds != nil && step.commitDelay > 0 {
+			step.AcknowledgedMilliseconds = convertDelay(b.findAcknowledgementDelay(key.at, key.at+step.commitDelay))
+		}
 		if step.IsCut {
 			step.MeterMilliseconds = convertDelay(step.meterDelay)
 		}

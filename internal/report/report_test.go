@@ -126,6 +126,7 @@ func TestLimitStepsMeasureCommitMeterAndFill(t *testing.T) {
 	result, _ := writeReport(t, []history.Record{
 		{Limits: &history.Limits{Cells: []string{"p0-c0"}, Curve: history.Curve{{Load: full}, {Start: 10 * second, Load: low}, {Start: 20 * second, Load: full}}}},
 		newVersion(0, full), newVersion(10120*millisecond, low), newVersion(20030*millisecond, full),
+		{Publications: []history.Publication{{Sent: 10 * second, Committed: 10100 * millisecond}, {Sent: 20 * second, Committed: 20020 * millisecond}}},
 		{Meters: []history.Meter{newMeter(0, full, 2000), newMeter(10*second, low, 2000), newMeter(10040*millisecond, low, 1200),
 			newMeter(20*second, full, 1200), newMeter(21*second, full, 1919), newMeter(21500*millisecond, full, 1920)}},
 	})
@@ -133,4 +134,5 @@ func TestLimitStepsMeasureCommitMeterAndFill(t *testing.T) {
 	expectEqual(t, "cut commit, cut meter, opening commit, opening fill, longest excess",
 		[5]float64{*cut.CommitMilliseconds, *cut.MeterMilliseconds, *opening.CommitMilliseconds, *opening.FillSeconds, result.MaxMeteredExcessSeconds},
 		[5]float64{120, 40, 30, 1.5, 0.04})
+	expectEqual(t, "acknowledgements", [2]float64{*cut.AcknowledgedMilliseconds, *opening.AcknowledgedMilliseconds}, [2]float64{100, 20})
 }

@@ -58,8 +58,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 		formatShare(r.Goodput), formatShare(r.AcceptedFinishShare), formatShare(r.CriticalFinishShare), formatShare(r.WindowsKeptShare))
 	for _, step := range r.LimitSteps[:min(len(r.LimitSteps), maxPrintedLimitSteps)] {
 		if step.IsCut {
-			printRow("Cut", "at %.6g s on %d cells: committed in %s, draw within the limit in %s",
-				step.At, step.Cells, FormatMilliseconds(step.CommitMilliseconds), FormatMilliseconds(step.MeterMilliseconds))
+			printRow("Cut", "at %.6g s on %d cells: commit acknowledged in %s and watched in %s, draw within the limit in %s",
+				step.At, step.Cells,
+				FormatMilliseconds(step.AcknowledgedMilliseconds), FormatMilliseconds(step.CommitMilliseconds), FormatMilliseconds(step.MeterMilliseconds))
 		} else if step.FillSeconds != nil {
 			printRow("Opening", "at %.6g s on %d cells: 90%% in use after %g s", step.At, step.Cells, *step.FillSeconds)
 		}

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -19,7 +17,7 @@ const (
 	// pollPause keeps a selective watcher from waking for every entry.
 	pollPause = 5 * time.Millisecond
 	// pollResultBytes is the size at which a result takes no more transactions.
-	pollResultBytes = 1 << 20
+	pollResultBytes = 256 << 10
 )
 
 // Poll returns the next committed changes that request selects, or none after
@@ -72,7 +70,7 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 			result.Sequence = transaction.Sequence
 			if selected := selectRecords(request, transaction); selected != nil {
 				result.Transactions = append(result.Transactions, selected)
-				if byteCount += proto.Size(selected); byteCount >= pollResultBytes {
+				if byteCount += selected.SizeVT(); byteCount >= pollResultBytes {
 					break
 				}
 			}
