@@ -85,6 +85,13 @@ groups:
         annotations:
           summary: "{{ $value }} cells run no job because they have no sensor."
           runbook: docs/monitoring.md#umbrasensorlost
+      - alert: UmbraCopiesMissing
+        expr: sum(umbra_fleet_missing_copies) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} copies of checkpoints, results or artifacts await repair."
+          runbook: docs/monitoring.md#umbracopiesmissing
       - alert: UmbraSafetyShareUnmet
         expr: sum(umbra_fleet_safety_alarm_cells) > 0
         labels: {severity: critical}

@@ -50,6 +50,9 @@ func describeConditions(cell *umbrav1.Cell) string {
 	if cell.SensorLost {
 		conditions = append(conditions, "no sensor")
 	}
+	if cell.MissingCopyCount > 0 {
+		conditions = append(conditions, fmt.Sprintf("missing copies: %d", cell.MissingCopyCount))
+	}
 	if cell.InEclipse {
 		conditions = append(conditions, "in eclipse")
 	}

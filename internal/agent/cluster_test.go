@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -48,7 +50,8 @@ func corruptPacks(t *testing.T, storeDirectory string) {
 	}
 }
 
-func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
+// startClusterWithResult returns three cells that each hold the result of the task "job".
+func startClusterWithResult(t *testing.T) *clustertest.Cluster {
 	cluster := clustertest.Start(t, devcluster.NewShape(3, 1))
 	_, err := cluster.Tenant.Submit(t.Context(), "job", &umbrav1.TaskSpec{
 		PowerWatts: 10, Duration: durationpb.New(100 * time.Millisecond), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
@@ -57,8 +60,29 @@ func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
 	mustSucceed(t, err)
 	_, err = cluster.Tenant.Wait(t.Context(), "", "job", nil)
 	mustSucceed(t, err)
+	return cluster
+}
 
-	process := cluster.FindProcess("p1-c0")
+func TestResultWithoutAnyCopyIsReportedAsLost(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithResult(t)
+	cells := []string{"p0-c0", "p1-c0", "p2-c0"}
+	for _, cell := range cells {
+		cluster.FindProcess(cell).Kill()
+	}
+	for _, cell := range cells {
+		mustSucceed(t, os.RemoveAll(cluster.FindProcess(cell).DataDirectory))
+		mustSucceed(t, cluster.FindProcess(cell).Start(t.Context()))
+	}
+	clustertest.WaitUntil(t, "listing the outputs gives data_loss", func() bool {
+		_, err := cluster.Tenant.ListOutputs(t.Context(), "", "job")
+		return status.Code(err) == codes.DataLoss
+	})
+}
+
+func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
+	t.Parallel()
+	process := startClusterWithResult(t).FindProcess("p1-c0")
 	process.Kill()
 	storeDirectory := filepath.Join(process.DataDirectory, "cells", "p1-c0", "store")
 	listed, err := checkpoint.NewStore(storeDirectory).ListObjects()
@@ -89,6 +113,7 @@ func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
 }
 
 func TestProgramsStopWithoutSensorAndResumeOnlyWithIt(t *testing.T) {
+	t.Parallel()
 	if _, err := exec.New(exec.Config{}); err != nil {
 		t.Skip(err)
 	}

@@ -53,6 +53,7 @@ func ToAPILimits(cell *ledgerpb.Cell) []*umbrav1.TimelineStep {
 func SummarizeCell(summary *shardpb.CellSummary, shard uint32, now int64, withTimeline bool) *umbrav1.Cell {
 	cell := ToAPICell(summary.Record, shard, now)
 	cell.JobCount, cell.CopyCount, cell.MoveCount = summary.JobCount, summary.ObjectCount, summary.MoveCount
+	cell.MissingCopyCount = summary.MissingCopyCount
 	cell.ReservedStorageBytes = summary.ReservedStorage
 	for index, step := range summary.Timeline {
 		converted := toAPITimelineStep(summary.Record, step, max(step.Start, now))

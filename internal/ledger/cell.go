@@ -29,6 +29,10 @@ type Cell struct {
 	state     *State
 	objectIDs IDSet
 	taskIDs   lazyIDSet
+	// neededCopyCount counts the active replicas of objects with data, and
+	// verifiedCopyCounts the verified ones among them, by incarnation.
+	neededCopyCount    int
+	verifiedCopyCounts map[uint64]int
 }
 
 // Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
@@ -44,6 +48,26 @@ func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objec
 
 // ObjectCount returns the number of objects that Objects yields.
 func (c *Cell) ObjectCount() int { return len(c.objectIDs) }
+
+// MissingCopyCount returns the number of copies that the cell should hold, and that repair has yet to make.
+func (c *Cell) MissingCopyCount() int {
+	return c.neededCopyCount - c.verifiedCopyCounts[c.Record.Incarnation]
+}
+
+// countReplica adds the cell's replica of object to the totals, multiplied by sign, which is 1 or -1.
+func (c *Cell) countReplica(object *ledgerpb.Object, replica *ledgerpb.Replica, sign int) {
+	c.ReservedStorage += int64(sign) * object.ReservedBytes
+	if replica.Retiring || !HasData(object.Content) {
+		return
+	}
+	if c.neededCopyCount += sign; !replica.Verified {
+		return
+	}
+	if c.verifiedCopyCounts == nil {
+		c.verifiedCopyCounts = map[uint64]int{}
+	}
+	c.verifiedCopyCounts[replica.Incarnation] += sign
+}
 
 // IsEvacuating reports whether jobs and copies must leave the cell.
 func IsEvacuating(cell *ledgerpb.Cell) bool {

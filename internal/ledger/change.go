@@ -247,14 +247,14 @@ func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 	old, object := replacement.Old, replacement.New
 	for _, replica := range old.GetReplicas() {
 		cell := s.cells.Get(replica.Cell)
-		cell.ReservedStorage -= old.ReservedBytes
+		cell.countReplica(old, replica, -1)
 		if FindReplica(object, replica.Cell) == nil {
 			cell.objectIDs.Remove(old.Id)
 		}
 	}
 	for _, replica := range object.GetReplicas() {
 		cell := s.cells.Get(replica.Cell)
-		cell.ReservedStorage += object.ReservedBytes
+		cell.countReplica(object, replica, 1)
 		cell.objectIDs.Add(object.Id)
 	}
 	switch {

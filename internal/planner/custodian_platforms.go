@@ -18,8 +18,8 @@ type backplaneDomain struct {
 	traffic periodicTraffic
 	// fetchCount is the number of replicas on the platform that are admitted to fetch.
 	fetchCount int
-	// fetchWaiters holds the ids of the objects that wait for fetchCount to fall.
-	fetchWaiters btree.Set[uint64]
+	// fetchWaiters holds the ids of the objects that wait for fetchCount to fall, by their number of reachable copies.
+	fetchWaiters [ledger.RequiredCopies + 1]btree.Set[uint64]
 	// copyingTaskIDs holds the tasks that are moving from the platform with data.
 	copyingTaskIDs ledger.IDSet
 	// isReachable tells whether the last scan heard any of the cells.

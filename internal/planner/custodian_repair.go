@@ -73,9 +73,11 @@ func (c *custodian) repairDueObjects(now int64) {
 	budget := maxRepairsPerTick
 	if c.repairs.hasFreeSlot {
 		for _, platform := range c.platforms {
-			for ; budget > 0 && platform.fetchCount < maxFetchesPerPlatform && platform.fetchWaiters.Len() > 0; budget-- {
-				id, _ := platform.fetchWaiters.PopMin()
-				c.repairObject(now, id)
+			for copyCount := range platform.fetchWaiters {
+				for waiters := &platform.fetchWaiters[copyCount]; budget > 0 && platform.fetchCount < maxFetchesPerPlatform && waiters.Len() > 0; budget-- {
+					id, _ := waiters.PopMin()
+					c.repairObject(now, id)
+				}
 			}
 		}
 		c.repairs.hasFreeSlot = budget == 0
@@ -192,13 +194,16 @@ func (c *custodian) yieldsToMoves(object *ledgerpb.Object) bool {
 	if c.moves.Len() == 0 || len(c.platforms) >= platformsPerEvacuation*c.evacuatingCells.Len() {
 		return false
 	}
-	copyCount := 0
+	return c.countReachableCopies(object) >= ledger.RequiredCopies
+}
+
+func (c *custodian) countReachableCopies(object *ledgerpb.Object) (copyCount int) {
 	for _, replica := range object.Replicas {
 		if c.state.HasCopy(replica) && c.isConnected(replica.Cell) {
 			copyCount++
 		}
 	}
-	return copyCount >= ledger.RequiredCopies
+	return copyCount
 }
 
 // addMissingReplicas designates cells until the active replicas would make a version durable.
@@ -263,7 +268,7 @@ func (c *custodian) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (
 		case platform.fetchCount < maxFetchesPerPlatform:
 			replica.Fetching = true
 		default:
-			platform.fetchWaiters.Insert(object.Id)
+			platform.fetchWaiters[min(c.countReachableCopies(object), ledger.RequiredCopies)].Insert(object.Id)
 			isWaiting = true
 		}
 	}

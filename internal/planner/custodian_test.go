@@ -336,6 +336,39 @@ func TestWipedHolderVoidsReceiptAndIsRepaired(t *testing.T) {
 	}
 }
 
+func TestObjectWithOneCopyIsRepairedFirst(t *testing.T) {
+	const objectCount = 8
+	d := newDataPlane(t, 3, 1)
+	var ids []uint64
+	for range objectCount {
+		ids = append(ids, d.submit("p0-c0"))
+		d.checkpoint(ids[len(ids)-1])
+	}
+	countMissingCopies := func() [2]int {
+		return [2]int{d.state.Cell("p1-c0").MissingCopyCount(), d.state.Cell("p2-c0").MissingCopyCount()}
+	}
+	d.register("p1-c0", 2, 2)
+	last := d.state.Object(ids[objectCount-1])
+	d.report(&pb.Report{Cell: "p2-c0", Kind: &pb.Report_Copy{Copy: &pb.CopyReport{
+		ObjectId: last.Id, Grant: ledger.FindReplica(last, "p2-c0").Grant, Epoch: last.Content.Epoch, Sequence: last.Content.Sequence,
+	}}}, pb.Refusal_REFUSAL_NONE)
+	if actual, expected := countMissingCopies(), [2]int{objectCount, 1}; actual != expected {
+		t.Errorf("missing copies = %v, expected %v", actual, expected)
+	}
+
+	d.completeFetches(ids[0])
+
+	if object := d.state.Object(last.Id); !ledger.FindReplica(object, "p1-c0").Fetching {
+		t.Errorf("object = %v, expected it to get the first free fetch", object)
+	}
+	for _, id := range ids {
+		d.completeFetches(id)
+	}
+	if actual := countMissingCopies(); actual != [2]int{} {
+		t.Errorf("missing copies after the repair = %v, expected none", actual)
+	}
+}
+
 func TestTaskFailsWhenEveryCopyIsDestroyed(t *testing.T) {
 	d := newDataPlane(t, 2, 2)
 	id := d.submit("p0-c0")

@@ -61,6 +61,14 @@ func (o *storedObject) listPeers(include func(*ledgerpb.Replica) bool) []checkpo
 	return peers
 }
 
+// isLost reports whether no disk has a copy, and no job or recovery from a backup can supply one.
+func (o *storedObject) isLost() bool {
+	return o.ExpiresAt != 0 && !slices.ContainsFunc(o.Replicas, func(replica *ledgerpb.Replica) bool {
+		cell := o.cells[replica.Cell]
+		return replica.Verified && replica.Incarnation == cell.GetIncarnation() || cell.GetReconciliation() != ledgerpb.Reconciliation_RECONCILIATION_NONE
+	})
+}
+
 func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
 	slices.SortStableFunc(peers, func(a, b checkpoint.Peer) int {
 		return cmp.Compare(o.cells[b.Name].GetLiveness(), o.cells[a.Name].GetLiveness())
@@ -85,6 +93,9 @@ func (s *Server) openResult(ctx context.Context, find func() (*storedObject, err
 		object, err := find()
 		if err != nil || object == nil || len(object.Content.GetResultTree()) == 0 {
 			return nil, err
+		}
+		if object.isLost() {
+			return nil, status.Error(codes.DataLoss, "every copy of the data was destroyed")
 		}
 		// A random order spreads the load, and takes a retry away from a damaged copy.
 		holders := object.listPeers((*ledgerpb.Replica).GetVerified)

@@ -106,11 +106,12 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 
 func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	var stateCounts [umbrav1.CellState_CELL_STATE_LOST + 1]float64
-	var alarmCount, staleCount, sensorlessCount, jobCount, limitWatts, reservedWatts float64
+	var alarmCount, staleCount, sensorlessCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
 	if c.queryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
 			cell := convert.SummarizeCell(summary, shard, page.Time, false)
 			stateCounts[cell.State]++
+			missingCopyCount += float64(cell.MissingCopyCount)
 			sensorlessCount += countTrue(cell.SensorLost)
 			alarmCount, staleCount, jobCount = alarmCount+countTrue(cell.SafetyAlarm), staleCount+countTrue(cell.TelemetryStale), jobCount+float64(cell.JobCount)
 			limitWatts, reservedWatts = limitWatts+cell.PowerLimitWatts, reservedWatts+cell.ReservedPowerWatts
@@ -124,6 +125,7 @@ func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	gauges.write("umbra_fleet_safety_alarm_cells", "Cells with a limit below the safety share.", alarmCount)
 	gauges.write("umbra_fleet_stale_telemetry_cells", "Cells on the fallback limits.", staleCount)
 	gauges.write("umbra_fleet_sensor_lost_cells", "Cells whose agent has no sensor.", sensorlessCount)
+	gauges.write("umbra_fleet_missing_copies", "Copies that repairs and moves have yet to make.", missingCopyCount)
 	gauges.write("umbra_fleet_jobs", "Started jobs.", jobCount)
 	gauges.write("umbra_fleet_power_limit_watts", "Sum of the cells' power limits.", limitWatts)
 	gauges.write("umbra_fleet_reserved_power_watts", "Sum of the reserved power, safety shares included.", reservedWatts)

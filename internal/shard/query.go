@@ -170,12 +170,13 @@ func listCells(state *ledger.State, platform string, page store.Page, result *sh
 // summarizeCell copies the cell's totals, and stepCount steps of its timeline from now.
 func summarizeCell(cell *ledger.Cell, now int64, stepCount int) *shardpb.CellSummary {
 	summary := &shardpb.CellSummary{
-		Record:          cell.Record,
-		JobCount:        uint32(cell.JobCount),
-		MoveCount:       uint32(cell.MoveCount),
-		ObjectCount:     uint32(cell.ObjectCount()),
-		ReservedStorage: cell.ReservedStorage,
-		ReservedMemory:  cell.ReservedMemory,
+		Record:           cell.Record,
+		JobCount:         uint32(cell.JobCount),
+		MoveCount:        uint32(cell.MoveCount),
+		MissingCopyCount: uint32(cell.MissingCopyCount()),
+		ObjectCount:      uint32(cell.ObjectCount()),
+		ReservedStorage:  cell.ReservedStorage,
+		ReservedMemory:   cell.ReservedMemory,
 	}
 	for _, step := range cell.Timeline.Steps(now)[:stepCount] {
 		summary.Timeline = append(summary.Timeline, &shardpb.TimelineStep{

@@ -122,9 +122,11 @@ type Cell struct {
 	ExecUnavailable string `protobuf:"bytes,24,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
 	// True while the cell's agent has no sensor. The cell gets no new work, and its
 	// jobs are suspended and move to any cell that has room.
-	SensorLost    bool `protobuf:"varint,25,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SensorLost bool `protobuf:"varint,25,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
+	// How many of copy_count a repair or a move has yet to bring to the cell.
+	MissingCopyCount uint32 `protobuf:"varint,26,opt,name=missing_copy_count,json=missingCopyCount,proto3" json:"missing_copy_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -330,6 +332,13 @@ func (x *Cell) GetSensorLost() bool {
 		return x.SensorLost
 	}
 	return false
+}
+
+func (x *Cell) GetMissingCopyCount() uint32 {
+	if x != nil {
+		return x.MissingCopyCount
+	}
+	return 0
 }
 
 // TimelineStep holds from start until the next step.
@@ -773,7 +782,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdb\a\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\b\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -804,7 +813,8 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x14publication_sequence\x18\x17 \x01(\x04R\x13publicationSequence\x12)\n" +
 	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\x19 \x01(\bR\n" +
-	"sensorLost\"\xf8\x01\n" +
+	"sensorLost\x12,\n" +
+	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\"\xf8\x01\n" +
 	"\fTimelineStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12*\n" +
 	"\x11power_limit_watts\x18\x02 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +

@@ -53,6 +53,13 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCopyCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.SensorLost {
 		i--
 		if m.SensorLost {
@@ -400,6 +407,9 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.SensorLost {
 		n += 3
+	}
+	if m.MissingCopyCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MissingCopyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -958,6 +968,25 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SensorLost = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopyCount", wireType)
+			}
+			m.MissingCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1654,6 +1683,25 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SensorLost = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopyCount", wireType)
+			}
+			m.MissingCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

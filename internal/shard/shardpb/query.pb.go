@@ -732,11 +732,12 @@ type CellSummary struct {
 	JobCount    uint32          `protobuf:"varint,3,opt,name=job_count,json=jobCount,proto3" json:"job_count,omitempty"`
 	ObjectCount uint32          `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	// Moves from or to the cell.
-	MoveCount       uint32 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
-	ReservedStorage int64  `protobuf:"varint,6,opt,name=reserved_storage,json=reservedStorage,proto3" json:"reserved_storage,omitempty"`
-	ReservedMemory  int64  `protobuf:"varint,7,opt,name=reserved_memory,json=reservedMemory,proto3" json:"reserved_memory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	MoveCount        uint32 `protobuf:"varint,5,opt,name=move_count,json=moveCount,proto3" json:"move_count,omitempty"`
+	ReservedStorage  int64  `protobuf:"varint,6,opt,name=reserved_storage,json=reservedStorage,proto3" json:"reserved_storage,omitempty"`
+	ReservedMemory   int64  `protobuf:"varint,7,opt,name=reserved_memory,json=reservedMemory,proto3" json:"reserved_memory,omitempty"`
+	MissingCopyCount uint32 `protobuf:"varint,8,opt,name=missing_copy_count,json=missingCopyCount,proto3" json:"missing_copy_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellSummary) Reset() {
@@ -814,6 +815,13 @@ func (x *CellSummary) GetReservedStorage() int64 {
 func (x *CellSummary) GetReservedMemory() int64 {
 	if x != nil {
 		return x.ReservedMemory
+	}
+	return 0
+}
+
+func (x *CellSummary) GetMissingCopyCount() uint32 {
+	if x != nil {
+		return x.MissingCopyCount
 	}
 	return 0
 }
@@ -1077,7 +1085,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
 	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
 	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x12#\n" +
-	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xa3\x02\n" +
+	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xd1\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1086,7 +1094,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
 	"move_count\x18\x05 \x01(\rR\tmoveCount\x12)\n" +
 	"\x10reserved_storage\x18\x06 \x01(\x03R\x0freservedStorage\x12'\n" +
-	"\x0freserved_memory\x18\a \x01(\x03R\x0ereservedMemory\"\xb0\x01\n" +
+	"\x0freserved_memory\x18\a \x01(\x03R\x0ereservedMemory\x12,\n" +
+	"\x12missing_copy_count\x18\b \x01(\rR\x10missingCopyCount\"\xb0\x01\n" +
 	"\fTimelineStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vpower_limit\x18\x02 \x01(\x03R\n" +

@@ -938,6 +938,11 @@ func (m *CellSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MissingCopyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCopyCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReservedMemory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservedMemory))
 		i--
@@ -1679,6 +1684,9 @@ func (m *CellSummary) SizeVT() (n int) {
 	}
 	if m.ReservedMemory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservedMemory))
+	}
+	if m.MissingCopyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingCopyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3680,6 +3688,25 @@ func (m *CellSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedMemory |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopyCount", wireType)
+			}
+			m.MissingCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopyCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6073,6 +6100,25 @@ func (m *CellSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReservedMemory |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingCopyCount", wireType)
+			}
+			m.MissingCopyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingCopyCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
