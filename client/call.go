@@ -42,6 +42,10 @@ const (
 // timeout. One that answers other calls is only busy, and resending would add to
 // its load. A silent server may be slow rather than gone, so its attempt stays
 // alive while another server gets the call too, and the first answer wins.
+//
+// Resending must not keep a slow cluster overloaded. Once the call, or the whole
+// client, has had no answer for stallTimeout, an attempt needs either a credit,
+// which answers earn, or the turn of a trial.
 type unaryCall struct {
 	client *Client
 	pool   *endpointPool
@@ -63,7 +67,9 @@ type unaryCall struct {
 	delays         backoffSequence
 	failureCount   int
 	lastErr        error
-	firstFailedAt  time.Time
+	startedAt      int64
+	// credits is pool.resendCredits while the next attempt waits for one, and otherwise nil.
+	credits <-chan struct{}
 	// isStalled is true if the call holds one of pool.stalledCalls.
 	isStalled bool
 }
@@ -86,6 +92,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	call := &unaryCall{
 		client: c, pool: c.pool, shard: shard, route: c.pool.findRoute(shard), method: method, request: request, response: response.(proto.Message),
 		options:        append([]grpc.CallOption{c.token}, options...),
+		startedAt:      c.pool.readClock(),
 		finished:       make(chan *attempt),
 		silenceTimeout: selectSilenceTimeout(method, request),
 	}
@@ -124,18 +131,34 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 			}
 			u.scheduleRetry(ended)
 		case <-u.timer.C:
-			if u.awaited == nil && !u.admitRetry() {
+			if u.awaited == nil && !u.admitWait() {
 				return nil, u.lastErr
 			}
-			// A first failure may be only that of the old leader.
-			if u.awaited == nil && u.failureCount > 1 && u.pool.isLeaderless(u.shard) && !u.client.admitTrial() {
-				u.timer.Reset(u.delays.drawDelay())
-			} else if u.awaited == nil || u.checkSilence() {
-				u.startAttempt(ctx)
+			if u.credits = nil; u.awaited == nil || u.checkSilence() {
+				u.resendIfAdmitted(ctx)
 			}
+		case <-u.credits:
+			u.credits = nil
+			u.startAttempt(ctx)
 		case <-ctx.Done():
 			return nil, u.explainInterruption(status.FromContextError(ctx.Err()).Err())
 		}
+	}
+}
+
+// resendIfAdmitted starts another attempt, or sets the timer to ask again.
+func (u *unaryCall) resendIfAdmitted(ctx context.Context) {
+	// A first failure may be only that of the old leader.
+	isLeaderless := u.awaited == nil && u.failureCount > 1 && u.pool.isLeaderless(u.shard)
+	if isLeaderless {
+		u.client.refreshRoutes()
+	}
+	if !isLeaderless && !u.pool.isStalledSince(min(u.startedAt, u.pool.getLastAnswerTime())) || u.pool.admitTrial() {
+		u.startAttempt(ctx)
+		return
+	}
+	if u.timer.Reset(u.delays.drawDelay()); !isLeaderless {
+		u.credits = u.pool.resendCredits
 	}
 }
 
@@ -152,6 +175,9 @@ func (u *unaryCall) startAttempt(ctx context.Context) {
 	if len(u.busyServers) > 0 {
 		started.response = u.response.ProtoReflect().Type().New().Interface()
 		options = append(slices.DeleteFunc(slices.Clone(u.options), isOutputOption), grpc.Trailer(&started.trailer))
+	}
+	if u.awaited != nil {
+		u.silenceTimeout *= 2
 	}
 	u.awaited, u.busyServers = started.server, append(u.busyServers, started.server)
 	u.timer.Reset(u.silenceTimeout)
@@ -178,21 +204,17 @@ func (u *unaryCall) checkSilence() bool {
 		return false
 	}
 	u.client.recordRouteFailure(u.route, u.awaited)
-	// Doubling keeps a stall of the whole cluster from multiplying its load by the number of servers.
-	u.silenceTimeout *= 2
 	return true
 }
 
 func (u *unaryCall) scheduleRetry(failed *attempt) {
-	u.lastErr, u.awaited = failed.err, nil
+	u.lastErr, u.awaited, u.credits = failed.err, nil, nil
 	if u.shard != noShard {
 		u.client.refreshRoutes()
 	}
-	if u.failureCount++; u.failureCount == 1 {
-		u.firstFailedAt = time.Now()
-	}
+	u.failureCount++
 	if status.Code(failed.err) != codes.Unavailable {
-		u.pool.recordAnswer(failed.server, nil)
+		failed.server.answeredAt.Store(u.pool.readClock())
 	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%min(len(u.pool.endpoints)-len(u.busyServers), maxImmediateAttempts) != 0 {
 		u.timer.Reset(0)
 		return
@@ -200,9 +222,9 @@ func (u *unaryCall) scheduleRetry(failed *attempt) {
 	u.timer.Reset(u.delays.drawDelay())
 }
 
-// admitRetry reports whether the call may go on waiting for its shard.
-func (u *unaryCall) admitRetry() bool {
-	if u.isStalled || u.shard == noShard || status.Code(u.lastErr) != codes.Unavailable || time.Since(u.firstFailedAt) < stallTimeout {
+// admitWait reports whether the call may go on waiting for its shard.
+func (u *unaryCall) admitWait() bool {
+	if u.isStalled || u.shard == noShard || status.Code(u.lastErr) != codes.Unavailable || !u.pool.isStalledSince(u.startedAt) {
 		return true
 	}
 	u.isStalled = u.pool.stalledCalls.TryAcquire(1)

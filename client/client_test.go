@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
@@ -138,15 +139,43 @@ func TestRetriesAvoidTheServerThatHoldsASilentAttempt(t *testing.T) {
 	}
 }
 
-func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) {
-	const excessCount = 100
+func TestStalledCallsResendOnlyTrialsUntilOneIsAnswered(t *testing.T) {
+	t.Parallel()
+	const callCount = 2000
 	var hasRecovered atomic.Bool
-	c := connectTo(t, &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) {
+	server := newRecoveringServer(&hasRecovered)
+	c := connectTo(t, server)
+	var calls errgroup.Group
+	for range callCount {
+		calls.Go(func() error { return callGetTask(t.Context(), c) })
+	}
+	time.Sleep(stallTimeout)
+	attemptCount := server.callCount.Load()
+	hasRecovered.Store(true)
+
+	trialCount := int64((time.Since(c.pool.epoch)-quarantinePeriod)/trialInterval) + 1
+	if limit := callCount + maxResendCredits + trialCount; attemptCount > limit {
+		t.Errorf("attemptCount = %d, expected at most %d", attemptCount, limit)
+	}
+	if err := calls.Wait(); err != nil {
+		t.Errorf("error = %v, expected every call to succeed after the recovery", err)
+	}
+}
+
+func newRecoveringServer(hasRecovered *atomic.Bool) *fakeServer {
+	return &fakeServer{getTask: func(context.Context) (*umbrav1.Task, error) {
 		if hasRecovered.Load() {
 			return &umbrav1.Task{}, nil
 		}
 		return nil, status.Error(codes.Unavailable, "no quorum")
-	}})
+	}}
+}
+
+func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) {
+	t.Parallel()
+	const excessCount = 100
+	var hasRecovered atomic.Bool
+	c := connectTo(t, newRecoveringServer(&hasRecovered))
 	setLeader := func(address string) {
 		c.pool.replaceRoutes(&umbrav1.GetRoutesResponse{Slots: make([]uint32, slot.Count), Leaders: []string{address, ""}})
 	}

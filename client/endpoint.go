@@ -25,6 +25,11 @@ const (
 	ForwardedTrailer = "umbra-forwarded"
 	// quarantinePeriod is the time for which a failed endpoint is a last choice.
 	quarantinePeriod = 5 * time.Second
+	// trialInterval spaces the attempts that find out whether an outage has ended.
+	trialInterval = 50 * time.Millisecond
+	// With creditsPerAnswer above 1, a backlog of calls drains at a rate that grows exponentially.
+	creditsPerAnswer = 2
+	maxResendCredits = 256
 	maxMessageBytes  = 64 << 20
 	windowBytes      = 4 << 20
 )
@@ -43,9 +48,10 @@ type endpointPool struct {
 	endpoints []*endpoint
 	preferred atomic.Pointer[endpoint]
 	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
-	routes       atomic.Pointer[routeTable]
-	lastTrialAt  atomic.Int64
-	stalledCalls *semaphore.Weighted
+	routes        atomic.Pointer[routeTable]
+	lastTrialAt   atomic.Int64
+	stalledCalls  *semaphore.Weighted
+	resendCredits chan struct{}
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 }
@@ -70,6 +76,8 @@ func NewDialOptions(tlsConfig *tls.Config) []grpc.DialOption {
 
 func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []grpc.DialOption) (*endpointPool, error) {
 	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod), stalledCalls: semaphore.NewWeighted(maxStalledCalls)}
+	pool.resendCredits = make(chan struct{}, maxResendCredits)
+	pool.addResendCredits(maxResendCredits)
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address, options...)
@@ -92,6 +100,32 @@ func (p *endpointPool) close() error {
 }
 
 func (p *endpointPool) readClock() int64 { return int64(time.Since(p.epoch)) }
+
+func (p *endpointPool) isStalledSince(startTime int64) bool {
+	return p.readClock()-startTime >= int64(stallTimeout)
+}
+
+func (p *endpointPool) getLastAnswerTime() (answeredAt int64) {
+	for _, server := range p.endpoints {
+		answeredAt = max(answeredAt, server.answeredAt.Load())
+	}
+	return answeredAt
+}
+
+func (p *endpointPool) addResendCredits(count int) {
+	for range count {
+		select {
+		case p.resendCredits <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// admitTrial reports whether trialInterval has passed since it last returned true.
+func (p *endpointPool) admitTrial() bool {
+	now, last := p.readClock(), p.lastTrialAt.Load()
+	return now-last >= int64(trialInterval) && p.lastTrialAt.CompareAndSwap(last, now)
+}
 
 // selectEndpoint returns the preferred endpoint, or if that is in excluded the
 // other one that failed longest ago. It returns nil if all are excluded.
@@ -123,6 +157,7 @@ func (p *endpointPool) recordFailure(failed *endpoint) {
 func (p *endpointPool) recordAnswer(answering *endpoint, trailer metadata.MD) {
 	now := p.readClock()
 	answering.answeredAt.Store(now)
+	p.addResendCredits(creditsPerAnswer)
 	for _, server := range p.endpoints {
 		if slices.Contains(trailer[LeaderTrailer], server.address) && now-server.failedAt.Load() >= int64(quarantinePeriod) {
 			p.preferred.Store(server)

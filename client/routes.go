@@ -16,8 +16,6 @@ const (
 	routeRefreshInterval = 250 * time.Millisecond
 	// routeQuarantinePeriod is the time for which a shard's requests avoid a leader that failed one. It covers an election.
 	routeQuarantinePeriod = time.Second
-	// trialInterval spaces the retries that are sent for a shard that is down.
-	trialInterval = 50 * time.Millisecond
 	// noShard is beyond every table.
 	noShard = math.MaxInt32
 )
@@ -92,14 +90,6 @@ func (p *endpointPool) findRoute(shard uint32) *route {
 func (p *endpointPool) isLeaderless(shard uint32) bool {
 	table := p.routes.Load()
 	return table != nil && int(shard) < len(table.addresses) && table.addresses[shard] == ""
-}
-
-// admitTrial reports whether a request may be sent for a shard that has no leader. The others
-// wait in the client, so that their retries load neither it nor the servers of other shards.
-func (c *Client) admitTrial() bool {
-	c.refreshRoutes()
-	now, last := c.pool.readClock(), c.pool.lastTrialAt.Load()
-	return now-last >= int64(trialInterval) && c.pool.lastTrialAt.CompareAndSwap(last, now)
 }
 
 // recordRouteFailure steers requests away from server, and from leader, which may be nil, if that led to it.

@@ -58,7 +58,7 @@ func (q *shardQueue) shedDuringOutage(submissions []*Submission) []*Submission {
 		return submissions
 	}
 	sentCount := 0
-	if q.client.admitTrial() {
+	if q.client.refreshRoutes(); q.client.pool.admitTrial() {
 		sentCount = 1
 	}
 	q.retrySubmissions(submissions[sentCount:], *outage)
