@@ -14,6 +14,12 @@ const (
 	sessionInterval = 1500 * time.Microsecond
 	// assumedShardCells applies until a leader has told its number of cells.
 	assumedShardCells = 2000
+	// Each attempt that times out lengthens the next timeouts by timeoutStep. With
+	// maxTimeoutGrowth, a cell still finds a new leader before it would be fenced.
+	timeoutStep      = 2500 * time.Millisecond
+	maxTimeoutGrowth = 5 * time.Second
+	// timeoutSeriesGap is the time without a timeout that ends a series.
+	timeoutSeriesGap = 30 * time.Second
 )
 
 // reconnector chooses the server, the delay and the timeouts of a session's next attempt.
@@ -35,6 +41,9 @@ type reconnector struct {
 	leader       string
 	isRedirected bool
 	failureCount int
+	// timeoutGrowth holds until timeoutSeriesGap after timedOutAt.
+	timeoutGrowth time.Duration
+	timedOutAt    time.Time
 }
 
 // attemptResult is how one stream ended.
@@ -58,8 +67,19 @@ func (r *reconnector) getWindow() time.Duration {
 // drawTimeoutExtension returns the time to add to the timeouts of one attempt.
 func (r *reconnector) drawTimeoutExtension() time.Duration { return rand.N(r.getWindow() + 1) }
 
+// getTimeoutGrowth returns the further time that a server gets because it may be slow, not gone.
+func (r *reconnector) getTimeoutGrowth() time.Duration {
+	if time.Since(r.timedOutAt) > timeoutSeriesGap {
+		return 0
+	}
+	return r.timeoutGrowth
+}
+
 // planAttempt sets the address of the next attempt, and returns the delay before it.
 func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
+	if last.hasTimedOut && !last.wasConnected {
+		r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
+	}
 	if last.wasConnected {
 		r.leader, r.failureCount, r.isRedirected = r.address, 0, false
 		if !last.hasTimedOut {

@@ -3,6 +3,7 @@ package agent
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -47,6 +48,20 @@ func TestAttemptsAlternateBetweenTheSilentLeaderAndTheOtherServers(t *testing.T)
 	if len(tried) != 15 || tried[leader] != 14 {
 		t.Errorf("attempts = %v, expected 14 on %s and one on each other server", tried, leader)
 	}
+}
+
+func TestTimeoutsGrowOnlyDuringASeriesOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestReconnector(640)
+		for index, expected := range []time.Duration{0, timeoutStep, maxTimeoutGrowth, maxTimeoutGrowth} {
+			if r.planAttempt(attemptResult{wasConnected: index == 0, hasTimedOut: true}); r.getTimeoutGrowth() != expected {
+				t.Errorf("growth after timeout %d = %v, expected %v", index, r.getTimeoutGrowth(), expected)
+			}
+		}
+		if time.Sleep(timeoutSeriesGap + time.Second); r.getTimeoutGrowth() != 0 {
+			t.Errorf("growth after the series = %v, expected 0", r.getTimeoutGrowth())
+		}
+	})
 }
 
 func TestSecondRedirectInARowIsNotFollowed(t *testing.T) {

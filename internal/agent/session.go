@@ -172,7 +172,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	ctx, cancel := context.WithCancelCause(s.agent.ctx)
 	defer cancel(nil)
 	extension := s.reconnector.drawTimeoutExtension()
-	watchdog := time.AfterFunc(connectTimeout+extension, func() { cancel(errServerSilent) })
+	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errServerSilent) })
 	defer watchdog.Stop()
 	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx, grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes))
 	if err != nil {
@@ -202,7 +202,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if s.agent.getTime()-s.sentAt.Load() >= heartbeatSilence {
 			s.queued.notify()
 		}
-		watchdog.Reset(silenceTimeout + extension)
+		watchdog.Reset(silenceTimeout + extension + s.reconnector.getTimeoutGrowth())
 	}
 }
 
