@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/tap"
 
 	"github.com/kobalt-orbital/umbra/internal/pki"
 )
@@ -71,13 +72,15 @@ type Gateway struct {
 	mux                      *http.ServeMux
 
 	clientQueue, nodeQueue, httpQueue *connectionQueue
+	callPacer, handshakePacer         pacer
 }
 
 // New returns a gateway without services.
 func New(config Config) *Gateway {
 	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
+	g.callPacer, g.handshakePacer = newPacer(callsPerRound), newPacer(handshakesPerRound)
 	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
-	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(attachMeter))
+	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(g.admitCall))
 	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive))
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
@@ -86,7 +89,7 @@ func New(config Config) *Gateway {
 	protocols.SetUnencryptedHTTP2(true)
 	g.httpServer = &http.Server{
 		Protocols:         &protocols,
-		Handler:           meterRequests(g.mux),
+		Handler:           meterRequests(http.HandlerFunc(g.admitRequest)),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -112,6 +115,18 @@ func (g *Gateway) newGRPCServer(maxMessageBytes int, codec encoding.CodecV2, kee
 		grpc.KeepaliveParams(keepaliveParameters),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)...)
+}
+
+// admitCall runs on the goroutine that reads the connection, so its wait holds the client back.
+func (g *Gateway) admitCall(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	g.callPacer.waitForTurn(nil)
+	return attachMeter(ctx), nil
+}
+
+func (g *Gateway) admitRequest(response http.ResponseWriter, request *http.Request) {
+	if g.callPacer.waitForTurn(request.Context().Done()) {
+		g.mux.ServeHTTP(response, request)
+	}
 }
 
 // RegisterService serves implementation as gRPC and as Connect.
@@ -166,10 +181,10 @@ func (g *Gateway) Close() {
 
 func (g *Gateway) dispatchConnection(tcpConnection *orderedConn) {
 	var offersHTTP1 atomic.Bool
-	connection := tls.Server(tcpConnection, g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
+	connection := tls.Server(tcpConnection, g.handshakePacer.paceHandshake(g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
 		offersHTTP1.Store(slices.Contains(offered, "http/1.1"))
 		return selectProtocol(offered)
-	}))
+	})))
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	err := connection.HandshakeContext(ctx)
 	cancel()

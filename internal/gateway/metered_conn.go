@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/tap"
 )
 
 const frameHeaderBytes = 9
@@ -84,8 +83,8 @@ func (c *meteredConn) beginFrame(header []byte) error {
 	return nil
 }
 
-// attachMeter is a tap.ServerInHandle.
-func attachMeter(ctx context.Context, _ *tap.Info) (context.Context, error) {
+// attachMeter must run in a tap.ServerInHandle.
+func attachMeter(ctx context.Context) context.Context {
 	client, _ := peer.FromContext(ctx)
 	c := client.LocalAddr.(meteredAddr).connection
 	if len(c.meters) > 2*c.sweptCount+64 {
@@ -94,5 +93,5 @@ func attachMeter(ctx context.Context, _ *tap.Info) (context.Context, error) {
 	}
 	meter := &CallMeter{}
 	c.meters[c.streamID] = meteredCall{meter, ctx}
-	return context.WithValue(ctx, meterKey{}, meter), nil
+	return context.WithValue(ctx, meterKey{}, meter)
 }

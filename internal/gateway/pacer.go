@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"runtime"
+	"slices"
+	"time"
+)
+
+// What is admitted in one round of the Go scheduler. Each is worth 5 to 10 ms of a core.
+const (
+	callsPerRound      = 128
+	handshakesPerRound = 4
+	// maxHandshakeWait ends the wait of a connection that its client has probably abandoned.
+	maxHandshakeWait = 4 * time.Second
+)
+
+// pacer bounds how much new work becomes runnable before the work in progress has had a turn.
+//
+// Goroutines have no priorities. If a server that lacks CPU time starts one for
+// every call and handshake, the shard's loop and the log each wait behind thousands
+// at every step, and nothing commits. So every batchSize-th admission goes to the end of
+// the run queue, and the others wait for it. The excess stays in the sockets.
+// With an idle core that takes microseconds. journal/starvation.md has the figures.
+type pacer struct {
+	batchSize int
+	// admittedCounts holds the count within the batch, and is empty during an admission.
+	admittedCounts chan int
+}
+
+func newPacer(batchSize int) pacer {
+	p := pacer{batchSize, make(chan int, 1)}
+	p.admittedCounts <- 0
+	return p
+}
+
+// waitForTurn returns false if cancelled, which may be nil, is closed first.
+func (p pacer) waitForTurn(cancelled <-chan struct{}) bool {
+	select {
+	case admittedCount := <-p.admittedCounts:
+		if admittedCount = (admittedCount + 1) % p.batchSize; admittedCount == 0 {
+			runtime.Gosched()
+		}
+		p.admittedCounts <- admittedCount
+		return true
+	case <-cancelled:
+		return false
+	}
+}
+
+// paceHandshake makes config wait for a turn before its cryptography. The log's connections do not wait.
+func (p pacer) paceHandshake(config *tls.Config) *tls.Config {
+	getConfig := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		ctx, cancel := context.WithTimeout(hello.Context(), maxHandshakeWait)
+		defer cancel()
+		if !slices.Contains(hello.SupportedProtos, RawProtocol) && !p.waitForTurn(ctx.Done()) {
+			return nil, ctx.Err()
+		}
+		return getConfig(hello)
+	}
+	return config
+}
