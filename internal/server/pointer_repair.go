@@ -16,6 +16,9 @@ import (
 // its restore is finished, a request ID counts as unused only after the
 // other shards have been searched for it, and finishing imports all the rest.
 
+// importPageSize is small because every shard sends a page to the home's queue at the same time.
+const importPageSize = 250
+
 // submitAfterSearch runs again the submissions that their home refused because it is being restored.
 func (s *Server) submitAfterSearch(ctx context.Context, current *view, submissions []*submission, finish finishFunc) {
 	if len(submissions) == 0 {

@@ -12,7 +12,7 @@ import (
 )
 
 // maxConcurrentScans bounds the pages in a new home's queue, where each delays the tenants' requests.
-const maxConcurrentScans = 4
+const maxConcurrentScans = 3
 
 // slotMover imports every request ID of the moving slots. Its progress is in
 // memory only, so the next leader of shard 0 starts from the beginning.
@@ -84,7 +84,7 @@ func (m *slotMover) resumeScan(ctx context.Context, current *view, scan *slotSca
 		if m.listLedGroups()[0] == nil || m.loadView().SlotTableVersion != m.slotTableVersion {
 			return fmt.Errorf("server %s no longer leads the move to slot_table_version=%d", m.name, m.slotTableVersion)
 		}
-		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: scan.slots}, PageSize: importPageSize, PageToken: scan.pageToken}
+		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: scan.slots}, PageSize: maxPageSize, PageToken: scan.pageToken}
 		nextPageToken, err := m.importPage(ctx, current, scan.source, query)
 		if err != nil {
 			return fmt.Errorf("import request IDs from shard %d: %w", scan.source, err)

@@ -30,9 +30,6 @@ import (
 // server may repeat it at any time. The owner of a request ID never changes: a new
 // home that is the owner, but has no task yet, gets a pointer to itself.
 
-// importPageSize bounds how long an import holds up the tenants whose queues it shares.
-const importPageSize = 250
-
 func (s *clusterService) RebalanceSlots(ctx context.Context, _ *umbrav1.RebalanceSlotsRequest) (*umbrav1.RebalanceSlotsResponse, error) {
 	response := &umbrav1.RebalanceSlotsResponse{}
 	_, err := s.updateDirectory(ctx, newOperatorAudit(ctx, ""), func(edited directory.Directory) error {
