@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -33,5 +34,28 @@ func TestScanTasksFindsEachTask(t *testing.T) {
 	}
 	if rest := scanner.ScanNext(); rest != nil {
 		t.Errorf("ScanNext after the last task = %x, expected nil", rest)
+	}
+}
+
+// Each prefix of an encoding is either a shorter transaction or malformed.
+func TestDecodeTransactionAgreesWithUnmarshal(t *testing.T) {
+	spec, decision := &pb.Spec{Power: 1}, &pb.Decision{Version: 1}
+	transaction := &pb.Transaction{Sequence: 7, Time: 9, Cells: []*pb.Cell{{Name: "c"}}, Tasks: []*pb.Task{
+		{Id: 1, Spec: spec, Status: pb.Status_STATUS_FORWARDED},
+		{Id: 2, Spec: spec, Status: pb.Status_STATUS_STARTED, Decision: decision, Cell: "c", Reservation: []*pb.Segment{{End: 1}, {End: 2}}},
+		{Id: 3, Spec: spec, Status: pb.Status_STATUS_SUCCEEDED, Decision: decision},
+	}}
+	encoded := make([]byte, transaction.SizeVT())
+	encodeTransaction(transaction, encoded)
+	for length := range len(encoded) + 1 {
+		expected := &pb.Transaction{}
+		expectedErr := proto.Unmarshal(encoded[:length], expected)
+		actual, liveTasks, err := NewState().DecodeTransaction(encoded[:length], nil)
+		if (err == nil) != (expectedErr == nil) || err == nil && !proto.Equal(actual, expected) {
+			t.Fatalf("%d bytes: transaction = %v, error = %v, expected %v and %v", length, actual, err, expected, expectedErr)
+		}
+		if length == len(encoded) && !slices.Equal(liveTasks, []EncodedTask{encodeTask(actual.Tasks[1])}) {
+			t.Errorf("liveTasks = %v, expected only the started task", liveTasks)
+		}
 	}
 }

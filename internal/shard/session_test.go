@@ -133,3 +133,22 @@ func TestReconnectingFleetDoesNotDelayASubmission(t *testing.T) {
 		t.Errorf("got %d full schedules, expected %d", count, cellCount)
 	}
 }
+
+// The publisher lags, so it has not closed the session when the replica leads again.
+func TestSessionOfAnEarlierTermIsIgnored(t *testing.T) {
+	f, agent := newLeader(t, 1)
+	var runPublisher func()
+	f.addPublisherJob(maxInlineChanges+1, func(*publisher) {})
+	f.publishingWorker.flushJobs(func(run func()) { runPublisher = run })
+	f.changeLeader(true)
+
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{makeRegistration(1)}})
+	f.settle()
+
+	if f.state.CellCount() != 1 || agent.isClosed {
+		t.Errorf("%d cells, session closed = %t, expected 1 cell and a session that is not yet closed", f.state.CellCount(), agent.isClosed)
+	}
+	if runPublisher(); !agent.isClosed {
+		t.Error("the session stays open after the publisher has caught up")
+	}
+}
