@@ -56,9 +56,9 @@ func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender,
 			return nil, err
 		}
 		senders = append(senders, func(requests []*load.Request, recorder *load.Recorder) {
-			submissions := make([]submission, len(requests))
+			submissions, blocks := make([]submission, len(requests)), make([]requestBlock, len(requests))
 			for index, request := range requests {
-				submissions[index] = submission{request, makeMessage(request)}
+				submissions[index] = submission{request, blocks[index].makeMessage(request)}
 				if rand.Float64() < checkedShare {
 					r.check.beginCall(submissions[index])
 				}
@@ -141,18 +141,36 @@ func (r *run) selectEndpoint(ctx context.Context, senderIndex int) int {
 	return senderIndex % len(endpoints)
 }
 
-func makeMessage(request *load.Request) *umbrav1.SubmitTaskRequest {
-	spec := &umbrav1.TaskSpec{
-		PowerWatts: request.PowerWatts, Duration: durationpb.New(request.Duration), Deadline: timestamppb.New(request.Deadline),
-		CheckpointInterval: durationpb.New(request.CheckpointInterval), Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
+// requestBlock holds the messages of one request.
+type requestBlock struct {
+	request                      umbrav1.SubmitTaskRequest
+	spec                         umbrav1.TaskSpec
+	duration, checkpointInterval durationpb.Duration
+	deadline                     timestamppb.Timestamp
+}
+
+var syntheticDriver = &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}}
+
+func setDuration(message *durationpb.Duration, duration time.Duration) *durationpb.Duration {
+	message.Seconds, message.Nanos = int64(duration/time.Second), int32(duration%time.Second)
+	return message
+}
+
+func (b *requestBlock) makeMessage(request *load.Request) *umbrav1.SubmitTaskRequest {
+	b.deadline.Seconds, b.deadline.Nanos = request.Deadline.Unix(), int32(request.Deadline.Nanosecond())
+	b.spec = umbrav1.TaskSpec{
+		PowerWatts: request.PowerWatts, Duration: setDuration(&b.duration, request.Duration), Deadline: &b.deadline,
+		CheckpointInterval: setDuration(&b.checkpointInterval, request.CheckpointInterval), Driver: syntheticDriver,
 	}
+	spec := &b.spec
 	if request.Platform != "" {
 		spec.Platforms = []string{request.Platform}
 	}
 	if !request.EarliestStart.IsZero() {
 		spec.EarliestStart = timestamppb.New(request.EarliestStart)
 	}
-	return &umbrav1.SubmitTaskRequest{Tenant: request.Tenant, RequestId: request.RequestID, Spec: spec}
+	b.request = umbrav1.SubmitTaskRequest{Tenant: request.Tenant, RequestId: request.RequestID, Spec: spec}
+	return &b.request
 }
 
 // makeAnswer checks that task answers the request.

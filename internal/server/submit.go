@@ -22,7 +22,7 @@ const (
 	// One stream's pipeline holds at most so many batches and requests, answered
 	// or not. Beyond either, flow control holds the client back.
 	maxPipelinedBatches  = 1024
-	maxPipelinedRequests = 3 * maxBatchRequests / 2
+	maxPipelinedRequests = maxBatchRequests
 )
 
 // submission is one request on its way to a decision.

@@ -1,11 +1,16 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
+
+// severalTenantsHash stands for the tenant of a call that has several, which only an operator can make.
+var severalTenantsHash = hashindex.HashName("")
 
 // call is a group of commands that are answered together.
 type call struct {
@@ -29,6 +34,8 @@ type queuedCommand struct {
 	// next is the tenant's next command in the queue.
 	next                    *queuedCommand
 	tenantHash, requestHash uint64
+	// queueKey is tenantHash or severalTenantsHash.
+	queueKey uint64
 	// taskID is the task that a report concerns, or 0.
 	taskID        uint64
 	class         commandClass
@@ -45,6 +52,13 @@ func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*le
 		c.commands[index] = queuedCommand{
 			command: command, call: c, class: class, index: int32(index), taskID: getInstance(command.GetReport()).GetTaskId(),
 			tenantHash: hashindex.HashName(tenant), requestHash: ledger.HashRequest(key.Tenant, key.RequestID), hasRequestKey: key != store.RequestKey{},
+		}
+	}
+	// A call is answered as a whole. In rotation among its own tenants, every call would wait for the busiest one's backlog.
+	hasOneTenant := !slices.ContainsFunc(c.commands, func(queued queuedCommand) bool { return queued.tenantHash != c.commands[0].tenantHash })
+	for index := range c.commands {
+		if c.commands[index].queueKey = severalTenantsHash; hasOneTenant {
+			c.commands[index].queueKey = c.commands[index].tenantHash
 		}
 	}
 	return c

@@ -159,6 +159,21 @@ func TestFloodDelaysNeitherACutNorAnotherTenant(t *testing.T) {
 	}
 }
 
+func TestCallsWithSeveralTenantsRunInOrderWhileCongested(t *testing.T) {
+	f, _ := newLeader(t, 64)
+	var getLastIDs []func() uint64
+	for index := range maxOrderedCommands/2 + 1 {
+		name := fmt.Sprint("t", index)
+		answer := f.enqueue(nil, makeSubmit("busy", name), makeSubmit(name, "x"))
+		getLastIDs = append(getLastIDs, func() uint64 { return max(answer.results[0].Task.Id, answer.results[1].Task.Id) })
+	}
+	sequence := f.state.Sequence()
+	f.settle()
+	if lag := getLastIDs[2]() - sequence; lag != 6 {
+		t.Errorf("the third call ended after %d transactions, expected 6", lag)
+	}
+}
+
 func TestReportsWaitForACutForABoundedTime(t *testing.T) {
 	f, _ := newLeader(t, 1)
 	cut := make([]*ledgerpb.Command, 4*maxTurnCommands)

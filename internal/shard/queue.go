@@ -85,7 +85,7 @@ type commandQueue struct {
 	length   int
 	// arrivals holds the commands while the queue does not rotate.
 	arrivals fifo[*queuedCommand]
-	// byTenant is indexed by queuedCommand.tenantHash, and rotation holds the first command of each tenant.
+	// byTenant is indexed by queuedCommand.queueKey, and rotation holds the first command of each tenant.
 	byTenant     hashindex.Table[tenantQueue]
 	rotation     fifo[*queuedCommand]
 	prefetchSink prefetch.Sink
@@ -117,9 +117,9 @@ func (q *commandQueue) beginRotation() {
 }
 
 func (q *commandQueue) pushForTenant(command *queuedCommand) bool {
-	switch queue := q.byTenant.Find(command.tenantHash, nil); {
+	switch queue := q.byTenant.Find(command.queueKey, nil); {
 	case queue == nil && q.length < q.capacity:
-		q.byTenant.Insert(command.tenantHash, tenantQueue{command, 1})
+		q.byTenant.Insert(command.queueKey, tenantQueue{command, 1})
 		q.rotation.push(command)
 	case queue != nil && queue.length < q.capacity-q.length:
 		queue.last.next = command
@@ -148,7 +148,7 @@ func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedComm
 	heads, hashes := q.rotation.list()[:min(cap(chunk), q.rotation.count())], make([]uint64, 0, ledger.PrefetchCount)
 	q.prefetchSink = prefetch.Structs(heads)
 	for _, head := range heads {
-		hashes = append(hashes, head.tenantHash)
+		hashes = append(hashes, head.queueKey)
 	}
 	q.prefetchSink += q.byTenant.Prefetch(hashes)
 	for len(chunk) < cap(chunk) && q.length > 0 {
@@ -164,9 +164,9 @@ func (q *commandQueue) pop() *queuedCommand {
 	}
 	command := q.rotation.pop()
 	if command.next == nil {
-		q.byTenant.Delete(command.tenantHash, nil)
+		q.byTenant.Delete(command.queueKey, nil)
 	} else {
-		q.byTenant.Find(command.tenantHash, nil).length--
+		q.byTenant.Find(command.queueKey, nil).length--
 		q.rotation.push(command.next)
 		command.next = nil
 	}

@@ -16,7 +16,7 @@ const (
 	// Commits accumulate for writeInterval, or up to writeTransactions, unless a
 	// read waits for them. A larger write sorts better and repeats fewer rows.
 	writeInterval     = 200 * time.Millisecond
-	writeTransactions = 32768
+	writeTransactions = 16384
 	// A flush after flushInterval or flushLogBytes bounds the replay after a crash.
 	flushInterval = 15 * time.Second
 	flushLogBytes = 96 << 20

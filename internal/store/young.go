@@ -27,24 +27,30 @@ const (
 //
 // A copy of the struct is a view that keeps its tasks, although they may get rows meanwhile.
 type youngTasks struct {
-	// mutex guards the writer's copy and the elements of each segment's records.
+	// mutex guards the writer's copy and each segment's records and next.
 	mutex        *sync.RWMutex
 	floor        uint64
-	segments     []youngSegment
+	segments     []*youngSegment
 	byteCount    int
 	prefetchSink prefetch.Sink
 }
 
 // youngSegment holds the tasks that one batch created.
 type youngSegment struct {
+	// number increases by 1 from one segment to the next, and may wrap around.
+	number uint32
+	next   *youngSegment
+	batch  []byte
 	lastID uint64
-	// records has an element for each transaction, since a task's id is the sequence
-	// that created it. An element is nil or a part of this batch or of a later one.
-	records [][]byte
+	// records has an element for each transaction, since a task's id is the sequence that created it.
+	records []recordLocation
 	// time is that of the first transaction.
-	time      int64
-	byteCount int
+	time int64
 }
+
+// recordLocation is zero, or a part of the batch of the same segment or of a later one.
+// It has no pointer for the garbage collector to follow.
+type recordLocation struct{ segmentNumber, start, end uint32 }
 
 func (s *youngSegment) getFirstID() uint64 { return s.lastID + 1 - uint64(len(s.records)) }
 
@@ -70,7 +76,7 @@ func (y *youngTasks) findSegment(id uint64) int {
 }
 
 // locateRecord returns the element for id, or nil if no segment has one.
-func (y *youngTasks) locateRecord(id uint64) *[]byte {
+func (y *youngTasks) locateRecord(id uint64) *recordLocation {
 	index := y.findSegment(id)
 	if index == len(y.segments) || id < y.segments[index].getFirstID() {
 		return nil
@@ -78,12 +84,25 @@ func (y *youngTasks) locateRecord(id uint64) *[]byte {
 	return &y.segments[index].records[id-y.segments[index].getFirstID()]
 }
 
+// getRecord returns the encoded task at location, or nil.
+func (y *youngTasks) getRecord(location recordLocation) []byte {
+	if location.end == 0 {
+		return nil
+	}
+	segment := y.segments[min(int(location.segmentNumber-y.segments[0].number), len(y.segments)-1)]
+	// The segment may be newer than a view.
+	for segment.number != location.segmentNumber {
+		segment = segment.next
+	}
+	return segment.batch[location.start:location.end]
+}
+
 // findRecord returns the encoded task with the given id, or nil.
 func (y *youngTasks) findRecord(id uint64) []byte {
 	y.mutex.RLock()
 	defer y.mutex.RUnlock()
-	if record := y.locateRecord(id); record != nil {
-		return *record
+	if location := y.locateRecord(id); location != nil {
+		return y.getRecord(*location)
 	}
 	return nil
 }
@@ -93,7 +112,7 @@ func (y *youngTasks) scanRecords(startID uint64, visit func(id uint64, record []
 	for _, segment := range y.segments[y.findSegment(startID):] {
 		for id := max(startID, segment.getFirstID()); id <= segment.lastID; id++ {
 			y.mutex.RLock()
-			record := segment.records[id-segment.getFirstID()]
+			record := y.getRecord(segment.records[id-segment.getFirstID()])
 			y.mutex.RUnlock()
 			if record == nil {
 				continue
@@ -113,18 +132,24 @@ func (y *youngTasks) addBatch(batch []byte, lastSequence, floor uint64, startTim
 	for scanner := (ledger.FieldScanner{Data: batch, Number: batchTransactionsField}); scanner.ScanNext() != nil; {
 		transactionCount++
 	}
-	segment := youngSegment{lastSequence, make([][]byte, transactionCount), startTime, len(batch)}
+	segment := &youngSegment{batch: batch, lastID: lastSequence, records: make([]recordLocation, transactionCount), time: startTime}
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
+	if len(y.segments) > 0 {
+		last := y.segments[len(y.segments)-1]
+		last.next, segment.number = segment, last.number+1
+	}
 	y.segments, y.byteCount = append(y.segments, segment), y.byteCount+len(batch)
 	transactions := ledger.FieldScanner{Data: batch, Number: batchTransactionsField}
 	for index := range transactionCount {
 		tasks := ledger.FieldScanner{Data: transactions.ScanNext(), Number: transactionTasksField}
 		for record := tasks.ScanNext(); record != nil; record = tasks.ScanNext() {
+			start := cap(batch) - cap(record)
+			location := recordLocation{segment.number, uint32(start), uint32(start + len(record))}
 			if id, _ := findNumber(record, taskIDField); id == segment.getFirstID()+uint64(index) {
-				segment.records[index] = record
+				segment.records[index] = location
 			} else if id > floor {
-				*y.locateRecord(id) = record
+				*y.locateRecord(id) = location
 			}
 		}
 	}
@@ -138,7 +163,7 @@ func (y *youngTasks) selectFloor(minFloor uint64, limitTime int64) uint64 {
 		if !isDue && (agedBytes == 0 || agedBytes >= agingBytes) {
 			break
 		}
-		floor, agedBytes = segment.lastID, agedBytes+segment.byteCount
+		floor, agedBytes = segment.lastID, agedBytes+len(segment.batch)
 	}
 	return floor
 }
@@ -147,10 +172,11 @@ func (y *youngTasks) selectFloor(minFloor uint64, limitTime int64) uint64 {
 func (y *youngTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail) {
 	for _, segment := range y.segments[:y.findSegment(floor+1)] {
 		// A task's last record is anywhere in the later batches.
-		for _, record := range segment.records {
-			y.prefetchSink += prefetch.Slice(record)
+		for _, location := range segment.records {
+			y.prefetchSink += prefetch.Slice(y.getRecord(location))
 		}
-		for index, record := range segment.records {
+		for index, location := range segment.records {
+			record := y.getRecord(location)
 			if record == nil {
 				continue
 			}
@@ -172,10 +198,10 @@ func (y *youngTasks) raiseFloor(floor uint64) {
 		return
 	}
 	for _, segment := range y.segments[:count] {
-		y.byteCount -= segment.byteCount
+		y.byteCount -= len(segment.batch)
 	}
 	// Views share the array, so its elements cannot be cleared.
-	y.floor, y.segments = floor, append(make([]youngSegment, 0, len(y.segments)+count), y.segments[count:]...)
+	y.floor, y.segments = floor, append(make([]*youngSegment, 0, len(y.segments)+count), y.segments[count:]...)
 }
 
 func (y *youngTasks) reset(floor uint64) {

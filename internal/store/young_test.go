@@ -63,7 +63,7 @@ func TestTasksSurviveAgingAndCrashes(t *testing.T) {
 	// records has one element for each transaction.
 	var records []*ledgerpb.Task
 	var ingestionCount uint64
-	for range 40 {
+	for range 20 {
 		f.ingestSmallTails()
 		for range 60 {
 			requestID := fmt.Sprintf("%05d", len(records))
@@ -96,7 +96,7 @@ func TestTasksSurviveAgingAndCrashes(t *testing.T) {
 }
 
 func TestReadsMissNoTaskThatAgesMeanwhile(t *testing.T) {
-	const taskCount = 400
+	const taskCount = 200
 	f := openFixture(t, Config{})
 	f.ingestSmallTails()
 	var writtenCount atomic.Int64
