@@ -14,8 +14,8 @@ const (
 	sessionInterval = 1500 * time.Microsecond
 	// assumedShardCells applies until a leader has told its number of cells.
 	assumedShardCells = 2000
-	// Each attempt that times out lengthens the next timeouts by timeoutStep. With
-	// maxTimeoutGrowth, a cell still finds a new leader before it would be fenced.
+	// A server that times out just after another named it as the leader is slow, not gone.
+	// Each such timeout lengthens the next ones by timeoutStep.
 	timeoutStep      = 2500 * time.Millisecond
 	maxTimeoutGrowth = 5 * time.Second
 	// timeoutSeriesGap is the time without a timeout that ends a series.
@@ -67,7 +67,7 @@ func (r *reconnector) getWindow() time.Duration {
 // drawTimeoutExtension returns the time to add to the timeouts of one attempt.
 func (r *reconnector) drawTimeoutExtension() time.Duration { return rand.N(r.getWindow() + 1) }
 
-// getTimeoutGrowth returns the further time that a server gets because it may be slow, not gone.
+// getTimeoutGrowth returns the further time that servers get while the leader is slow.
 func (r *reconnector) getTimeoutGrowth() time.Duration {
 	if time.Since(r.timedOutAt) > timeoutSeriesGap {
 		return 0
@@ -77,7 +77,7 @@ func (r *reconnector) getTimeoutGrowth() time.Duration {
 
 // planAttempt sets the address of the next attempt, and returns the delay before it.
 func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
-	if last.hasTimedOut && !last.wasConnected {
+	if last.hasTimedOut && !last.wasConnected && r.isRedirected {
 		r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
 	}
 	if last.wasConnected {

@@ -50,11 +50,17 @@ func TestAttemptsAlternateBetweenTheSilentLeaderAndTheOtherServers(t *testing.T)
 	}
 }
 
-func TestTimeoutsGrowOnlyDuringASeriesOfThem(t *testing.T) {
+func TestTimeoutsGrowOnlyWhileAConfirmedLeaderIsSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newTestReconnector(640)
-		for index, expected := range []time.Duration{0, timeoutStep, maxTimeoutGrowth, maxTimeoutGrowth} {
-			if r.planAttempt(attemptResult{wasConnected: index == 0, hasTimedOut: true}); r.getTimeoutGrowth() != expected {
+		for range 10 {
+			if r.planAttempt(attemptResult{hasTimedOut: true}); r.getTimeoutGrowth() != 0 {
+				t.Fatalf("growth after silent servers = %v, expected 0", r.getTimeoutGrowth())
+			}
+		}
+		for index, expected := range []time.Duration{timeoutStep, maxTimeoutGrowth, maxTimeoutGrowth} {
+			r.planAttempt(attemptResult{redirect: "leader"})
+			if r.planAttempt(attemptResult{hasTimedOut: true}); r.getTimeoutGrowth() != expected {
 				t.Errorf("growth after timeout %d = %v, expected %v", index, r.getTimeoutGrowth(), expected)
 			}
 		}
