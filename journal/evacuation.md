@@ -108,9 +108,53 @@ pass that hashes and one that sends. So the capture commits a version after each
 The transfer and the restore already skip what they have, and needed no change. Parts are sent one after another, so
 the link idles while each is synced.
 
-### Not measured
+### Other cases
 
-No evacuation has run at 10 Gb/s with a machine for each cell, and the 20 GB move was not repeated. One proxy cannot
-carry a fleet's traffic between machines; `umbra simulator --direct-transfers` exists for that measurement.
+The 20 GB move was not repeated. At 400 Mb/s, one run each: 24.36 s cold, 1.90 s warm, 48.48 s pinned and 3.19 s pinned and warm, with no pause over 0.08 s.
 
-At 400 Mb/s, one run each: 24.36 s cold, 1.90 s warm, 48.48 s pinned and 3.19 s pinned and warm, with no pause over 0.08 s.
+## On separate machines
+
+Four virtual machines of 8 cores, one for each platform, with `--direct-transfers`, at `3837bf6`. The hope was to remove the shared disk and
+meet the wire time at 10 Gb/s. But their network is a tunnel that carries 0.4 Gb/s on one connection and 1.8 to 2.5 Gb/s on twelve.
+
+| For 1.2 GB | Seconds | Longest pause |
+| --- | --- | --- |
+| Link: plain TCP, 12 connections from the source to the other three | 4.05, 3.81, 5.48 | |
+| Disk: 15 threads write, sync, evict and read files of 20 MB | 1.30, 0.59, 0.85 | |
+| Cold, backplane declared as 2 Gb/s (wire time 4.8) | 5.13, 7.10, 5.73 | 1.01, 2.28, 0.88 |
+| Cold, declared as 10 Gb/s | 5.03, 7.08, 6.79, 5.21 | 1.20, 2.18, 2.59, 0.90 |
+| Warm, declared as 10 Gb/s | 0.97, 0.88, 0.93 | 0.89, 0.84, 0.85 |
+
+In the run of 7.08 s, two receivers had their jobs after 4 s, and the third was slow. Ten minutes later, six of nine such runs, of old and new builds alike, did not end
+within their 8 s; the link was not measured again then. So this shows the data path near a 2 Gb/s link, and says nothing about 10 Gb/s.
+
+It does show the next limit. The source needed 2.2 to 2.4 s to capture all 60 states, so a true 10 Gb/s link would give about 2.3 times the
+wire time on these machines. System calls were 68% of its samples, and `write` into the page cache alone 36%.
+
+| Attempt | Result |
+| --- | --- |
+| 12 captures at a time, not 4 | 2.58, 2.81 s against 2.35, 2.41 s. The cores were the limit, not the concurrency. |
+| Read back with `O_DIRECT`, without evicting and refilling the cache | Slower. On one machine the evacuation took 5.07, 4.79, 3.97 s against 4.33, 3.26, 3.04 s. |
+
+The source must store its own copy, because it counts as the third. Sending from the job's files while it does so would overlap the two, and remove neither.
+
+## Syncs beside an evacuation
+
+With servers and cells on one disk, an evacuation raised the p99 of decisions to over 200 ms. A probe that overwrites 32 KiB and syncs showed why:
+its p99 rose from 1.4 to about 100 ms. Dozens of packs were each written back and read ahead at once, and a sync waits for the whole queue.
+
+One machine, four agent processes, cold, 10 Gb/s. The first three rows alternated; so did the last with the old code.
+
+| Requests of 1 MiB in flight for each process | Probe's p99, ms | Evacuation, s | Longest pause, s |
+| --- | --- | --- | --- |
+| Unbounded | 101, 103, 105 | 3.48, 3.74, 3.30 | 0.58, 0.50, 0.48 |
+| Four | 42, 41, 56 | 3.73, 3.42, 4.03 | 0.23, 0.23, 0.32 |
+| Two (chosen) | 26, 27, 29 | 3.65, 3.71, 3.68 | 0.20, 0.20, 0.18 |
+| Two, without readahead | 16 | 4.09 | 0.13 |
+| Two, with `O_DIRECT` reads | 19, 25, 23 | 5.50, 5.56, 5.41 | 0.17, 0.17, 0.14 |
+
+In `bench/tails -r 3000 -d 10 steady evacuation` on 8 cores, the p99 of decisions fell from 188, 259 and 185 ms to 68, 74 and 50 ms.
+
+The bound slowed one object of 1 GiB: through two hops it went at 256 to 359 MB/s instead of 423 to 451. The customer's states are that large, on
+cells with disks of their own, and there the rescue matters most. So only versions of up to 64 MiB are paced, and a large move still delays the
+syncs of a server that shares its disk.

@@ -294,7 +294,7 @@ func (t *treeCapture) readSegment(part segment, scratch *buffer) error {
 		return nil // only a hole follows
 	}
 	if err == nil && t.isCacheable(part.file) {
-		err = writeProtectRange(file, start, (part.end-part.first)*t.chunkSize)
+		err = writeBackRange(file, start, (part.end-part.first)*t.chunkSize)
 	}
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ type pack struct {
 	path      string
 	chunks    []chunk
 	dataBytes int64
+	isPaced   bool
 
 	openOnce sync.Once
 	file     *os.File
@@ -77,7 +78,7 @@ func (p *pack) appendChunks(chunks []chunk, data []byte) (offset int64, err erro
 	p.chunks = append(p.chunks, chunks...)
 	p.dataBytes += int64(len(data))
 	// The disk works while the pack fills, so that sealing it has little left to wait for.
-	if end := p.dataBytes / writebackBytes * writebackBytes; end > offset {
+	if end := p.dataBytes / writebackBytes * writebackBytes; end > offset && !p.isPaced {
 		err = os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(p.file.Fd()), 0, end, unix.SYNC_FILE_RANGE_WRITE))
 	}
 	return offset, err
@@ -95,6 +96,9 @@ func (p *pack) seal() error {
 	if _, err := p.file.Write(append(append(index, digest[:]...), packMagic...)); err != nil {
 		return err
 	}
+	if err := p.writeBackGradually(); err != nil {
+		return err
+	}
 	if err := syncAndEvict(p.file); err != nil {
 		return err
 	}
@@ -109,9 +113,13 @@ func (p *pack) verify() error {
 	defer scratch.release()
 	var offset int64
 	for queue := (&chunkQueue{chunks: p.chunks}); len(queue.chunks) > 0; {
-		batch := queue.takeBatch(maxChunkSize)
+		batch := queue.takeBatch(pacedRequestBytes)
 		data := scratch.resize(int(sumChunkSizes(batch)))
-		if _, err := p.file.ReadAt(data, offset); err != nil {
+		err := p.runDiskRequest(len(data), func() error {
+			_, err := p.file.ReadAt(data, offset)
+			return err
+		})
+		if err != nil {
 			return classifyReadError(err)
 		}
 		if err := verifyChunks(batch, data); err != nil {

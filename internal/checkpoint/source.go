@@ -76,8 +76,8 @@ func (s *Source) hasReliableChangeTimes() (bool, error) {
 	return false, nil
 }
 
-// writeProtectRange writes back the dirty pages of a range of file.
-func writeProtectRange(file *os.File, offset, length int64) error {
+// writeBackRange writes back the dirty pages of a range of file.
+func writeBackRange(file *os.File, offset, length int64) error {
 	return os.NewSyscallError("sync_file_range",
 		unix.SyncFileRange(int(file.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }

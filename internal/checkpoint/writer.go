@@ -158,6 +158,7 @@ func (w *writer) addChunks(chunks []chunk, data []byte) error {
 		if p, err = w.object.createPack(); err != nil {
 			return err
 		}
+		p.isPaced = !w.isLarge
 	}
 	offset, err := p.appendChunks(chunks, data)
 	if err != nil {
