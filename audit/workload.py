@@ -263,7 +263,7 @@ class Workload:
         other_spec = {
             **request["spec"],
             "labels": {"job": "filler", "variant": "other"},
-            "platforms": self.platforms[-1:],
+            "platforms": self.platforms[1:2],
         }
         calls = [
             (tenant, "SubmitTask", request),
