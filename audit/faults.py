@@ -15,6 +15,7 @@ from history import GRACE_SECONDS, get_platform
 from workload import TENANTS, Workload
 
 RECOVERY_TIMEOUT_SECONDS = 45
+REPAIR_TIMEOUT_SECONDS = 180
 
 
 class Injector(Disturber):
@@ -29,7 +30,9 @@ class Injector(Disturber):
         start = time.time()
         inject: Callable[[], None] = getattr(self, f"inject_{name}")
         inject()
-        is_recovered = wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+        is_recovered = wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS) and wait_until(
+            self.is_repaired, REPAIR_TIMEOUT_SECONDS
+        )
         exited = self.cluster.list_exited()
         self.client.recorder.record_event("fault", name=name, start=start, is_recovered=is_recovered, exited=exited)
         return is_recovered and not exited
@@ -46,6 +49,10 @@ class Injector(Disturber):
         except CallError:
             return False
         return is_converged and all(cell["state"] == "CELL_STATE_READY" for cell in cells)
+
+    def is_repaired(self) -> bool:
+        """P3 does not cover a fault that destroys the last copy while repair is still replacing the others."""
+        return not any("missingCopyCount" in cell for cell in self.client.list_pages("FleetService/ListCells", "cells"))
 
     def may_restart(self, server: str) -> bool:
         return self.cluster.run_command("cluster", "check-restart", server).returncode == 0
@@ -102,7 +109,9 @@ class Injector(Disturber):
         self.restart_processes(self.choose_minority(), 3)
 
     def inject_pause_servers(self) -> None:
-        self.pause_processes(self.choose_minority(), 6)
+        for duration in (6, 12, 12):
+            self.pause_processes(self.choose_minority(), duration)
+            wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
 
     def inject_roll_back_servers(self) -> None:
         self.replace_data(self.choose_minority(), self.cluster.roll_back_data)

@@ -7,6 +7,9 @@ from itertools import pairwise
 from api import Json
 from history import GRACE_SECONDS, History, Key, Violations, get_key, get_number, get_platform, parse_time
 
+# These fail only a minority of the servers.
+MINORITY_FAULT_NAMES = {"kill_servers", "pause_servers", "pause_each_server", "roll_back_servers", "corrupt_server"}
+
 
 def compute_digest(text: str) -> str:
     return hashlib.sha256(text.encode()).hexdigest()
@@ -53,6 +56,18 @@ def check_instances(history: History) -> Violations:
             )
             if is_within and not all((key, task["epoch"], kind) in reported for kind in ("STARTED", "EXITED")):
                 yield f"{key}: the start or exit of epoch {task['epoch']} was lost with a sensor stream"
+
+
+def check_restarts(history: History) -> Violations:
+    """The failure of a minority of the servers restarts no job."""
+    faults = [fault for fault in history.events["fault"] if fault["name"] in MINORITY_FAULT_NAMES]
+    for event in history.events["final_task"]:
+        for decision in (
+            decision for decision in event["decisions"] if decision["reason"].get("code") == "REASON_CODE_CELL_LOST"
+        ):
+            for fault in faults:
+                if fault["start"] <= parse_time(decision["decidedAt"]) <= fault["time"]:
+                    yield f"{get_key(event['task'])} restarted at {decision['decidedAt']}, during {fault['name']}"
 
 
 def get_final_outputs(history: History) -> dict[Key, dict[str, str]]:

@@ -128,7 +128,14 @@ def build_events() -> Events:
         "finished": build_commit(3, finished),
         "listing": {"kind": "listing", "start": ORIGIN + 5, "listed": [[*KEY, 3]]},
         "limit": {"kind": "limit", "start": ORIGIN + 10, "platforms": ["p0"], "factor": 0.5},
-        "fault": {"kind": "fault", "name": "kill_servers", "is_recovered": True, "exited": []},
+        "fault": {
+            "kind": "fault",
+            "name": "kill_servers",
+            "start": ORIGIN,
+            "time": ORIGIN + 9,
+            "is_recovered": True,
+            "exited": [],
+        },
         "command": {
             "kind": "command",
             "arguments": ["cluster", "resume"],
@@ -213,6 +220,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("decision_contents", "pending.commit.tasks.0.decision.outcome", "OUTCOME_DEFERRED"),
     ("decision_contents", "pending.commit.tasks.0.decision.outcome", "OUTCOME_ACCEPTED"),
     ("decision_contents", "pending.commit.tasks.0.decision", UNBACKED_DEFERRAL),
+    ("restarts", "final.decisions.1.reason.code", "REASON_CODE_CELL_LOST"),
     ("shard_order", "finished.commit.shard", 1),
     ("shard_order", "finished.commit.time", format_time(1)),
     ("starts", "running.commit.cells.0.state", "CELL_STATE_DRAINING"),
