@@ -11,6 +11,7 @@ interface, and traced through the code to its worst outcome.
 | Storage is polled | The interval is 20 times the duration of a walk. A job with very many files had that long to fill the disk under its neighbors. | A cheap `statfs` every 200 ms starts a walk once an eighth of the free space has gone. |
 | The state directory's own mode is not restored | A program that checks it behaves differently after a move. | The manifest has it. |
 | Extended attributes are omitted | A program that keeps state in them resumes without it, and nothing says so. | Setting one fails with `EOPNOTSUPP`, as on a file system without them. `cp -a`, `mv` and `sed -i` carry on silently. Storing them would need a quota of their own. |
+| A hot receiver receives more slowly | At a heat limit below the safety share its rate is zero, and heartbeats keep the transfer alive. The results of healthy cells then waited for it without end. | Such a holder is replaced like an unreachable one, and is not chosen. |
 | None; found on the way | A job that had exited with status 0 failed for good if its agent lacked descriptors or space to copy its outputs. | It is an interruption, and so is a failure after a call that met such an error. |
 
 ## Kept

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -62,5 +64,24 @@ func TestCellWithoutSensorKeepsCopiesAndGivesUpJobs(t *testing.T) {
 	d.checkpoint(id)
 	if task := d.state.Task(id); task.Cell == "p0-c0" || task.DiscardedWork != 0 {
 		t.Errorf("task = %v, expected a move without discarded work", task)
+	}
+}
+
+func TestHolderWithoutHeatIsReplacedWhenCommitWaits(t *testing.T) {
+	d := newDataPlane(t, 2, 3)
+	id := d.submit("p0-c0")
+	d.checkpoint(id)
+	holder := d.state.Cell(d.listHolders(id)[1]).Record
+	telemetry := proto.CloneOf(holder.Telemetry)
+	telemetry.Sequence, telemetry.HeatLimit = d.state.Sequence(), telemetry.SafetyHeat
+	d.execute(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{
+		Publications: []*pb.Publication{{Cell: holder.Name, Platform: holder.Platform, Telemetry: telemetry}},
+	}}}, pb.Refusal_REFUSAL_NONE)
+
+	d.report(newReplicaFailureReport("p0-c0", id, ""), pb.Refusal_REFUSAL_NONE)
+	d.checkpoint(id)
+
+	if holders := d.listHolders(id); len(holders) != 3 || slices.Contains(holders, holder.Name) {
+		t.Errorf("holders = %v, expected three without %s", holders, holder.Name)
 	}
 }

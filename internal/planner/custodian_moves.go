@@ -87,7 +87,7 @@ func (c *custodian) chooseChain(now int64, object *ledgerpb.Object, task *ledger
 		extended := append(slices.Clone(holders), replica.Cell)
 		isUseful := len(extended) < ledger.RequiredCopies || c.state.AreSufficientHolders(extended, task.Cell)
 		if isUseful && c.state.HasCopy(replica) && !slices.Contains(holders, replica.Cell) &&
-			ledger.IsSchedulable(c.state.Cell(replica.Cell).Record) && c.penalizedUntil[replica.Cell] <= now {
+			canTakeCopy(now, c.state.Cell(replica.Cell)) && c.penalizedUntil[replica.Cell] <= now {
 			holders = extended
 		}
 	}

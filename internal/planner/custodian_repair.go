@@ -161,7 +161,8 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 		ownCell = task.Cell
 	}
 	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
-		if !isInUse(task, replica) && !ledger.IsDurable(c.state.Cell(replica.Cell).Record) {
+		cell := c.state.Cell(replica.Cell)
+		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && lacksTransferHeat(now, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}
 		return !isInUse(task, replica) && (!c.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
@@ -311,7 +312,7 @@ func (c *custodian) replaceFailedReplica(now int64, cellName string, report *led
 	}
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !c.canReceive(replica.Cell)
+		isFailed := replica.Cell == report.FailedCell || !c.isConnected(replica.Cell) || lacksTransferHeat(now, c.state.Cell(replica.Cell))
 		if isFailed && !isInUse(task, replica) {
 			replica.Retiring, replica.Fetching = true, false
 		}

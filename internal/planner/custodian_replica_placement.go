@@ -61,8 +61,8 @@ func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 }
 
 // canAcknowledge reports whether enough cells could now receive a version from source.
-func (c *custodian) canAcknowledge(source *ledger.Cell) bool {
-	return c.hasSufficientHolders(source, func(other *ledger.Cell) bool { return ledger.IsSchedulable(other.Record) })
+func (c *custodian) canAcknowledge(now int64, source *ledger.Cell) bool {
+	return c.hasSufficientHolders(source, func(other *ledger.Cell) bool { return canTakeCopy(now, other) })
 }
 
 // hasSufficientHolders reports whether source and the durable cells that isUsable accepts could make a version durable.
@@ -92,9 +92,15 @@ func (c *custodian) isConnected(cellName string) bool {
 	return c.state.Cell(cellName).Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 }
 
-// canReceive reports whether a transfer to the cell can make progress.
-func (c *custodian) canReceive(cellName string) bool {
-	return c.isConnected(cellName) && !c.state.Cell(cellName).Record.Agent.GetSensorLost()
+// lacksTransferHeat reports whether the cell's agent holds every incoming transfer at a
+// rate of zero: it has no sensor, or its heat limit leaves nothing beside the safety share.
+func lacksTransferHeat(now int64, cell *ledger.Cell) bool {
+	return cell.Record.Agent.GetSensorLost() || cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0
+}
+
+// canTakeCopy reports whether the cell may be designated as a holder.
+func canTakeCopy(now int64, cell *ledger.Cell) bool {
+	return ledger.IsSchedulable(cell.Record) && !lacksTransferHeat(now, cell)
 }
 
 // designate makes the cell an active replica of object, a mutable record, in the next transaction.
@@ -133,7 +139,7 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 		for cellIndex := range uint64(len(platform.cells)) {
 			cell := platform.cells[(offset/platformCount+cellIndex)%uint64(len(platform.cells))]
 			name := cell.Record.Name
-			if !ledger.IsSchedulable(cell.Record) || slices.Contains(holders, name) ||
+			if !canTakeCopy(now, cell) || slices.Contains(holders, name) ||
 				(ledger.FindReplica(object, name) == nil && !hasStorage(cell, object.ReservedBytes)) {
 				continue
 			}

@@ -112,7 +112,7 @@ func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 // neither an exit nor progress long after their deadline. A result that waits
 // for the cells of a silent platform is not late.
 func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
-	if cell.ObjectCount() > 0 && !p.custodian.canAcknowledge(cell.Cell) {
+	if cell.ObjectCount() > 0 && !p.custodian.canAcknowledge(now, cell.Cell) {
 		cell.lackedHoldersAt = now
 	}
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt, cell.lackedHoldersAt)+exitTimeout {
