@@ -21,6 +21,10 @@ const (
 	// firstTickDelay lets a new leader answer the calls that waited for the election
 	// before it starts the planner's own work, which has accumulated on a follower.
 	firstTickDelay = 20
+	// Once a tenant's command has waited for minBacklogTime, reports yield to such commands for
+	// up to maxReportDelay, both in milliseconds. Exits are two fifths of a busy shard's work.
+	minBacklogTime = 3
+	maxReportDelay = 100
 	// The registrations' turn ends once their cells have maxCapturedTasks, because
 	// captureSchedules reads every one of those after the time slice.
 	maxCapturedTasks = 1024
@@ -30,7 +34,7 @@ const (
 
 // Submit queues commands, and calls done once: with their results when those
 // have committed, or with ErrNotLeader. A command that finds its queue full has
-// the result REFUSAL_EXHAUSTED. The commands of one tenant run in order.
+// the result REFUSAL_EXHAUSTED. The tenants' commands of one call run in order.
 //
 // lookup is optional. It is the store's answer for ListRequestKeys(commands),
 // obtained on another goroutine so that Step need not read the store.
@@ -120,6 +124,9 @@ func (c *Core) runQueue(class commandClass) error {
 			c.refuseOverdue(class, now)
 			break
 		}
+		if class == classReport && c.shouldDelayReports(now) {
+			break
+		}
 		chunk = queue.popChunk(chunk[:0:class.getLimits().chunkSize], now)
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
@@ -130,6 +137,12 @@ func (c *Core) runQueue(class commandClass) error {
 		clock = c.log.Now()
 	}
 	return nil
+}
+
+// shouldDelayReports lets the tenants' commands catch up first after a stall, because clients wait for those.
+func (c *Core) shouldDelayReports(now int64) bool {
+	return c.queues[classTenant].computeWaitTime(now) >= minBacklogTime && c.hasRoom(classTenant) &&
+		c.queues[classReport].computeWaitTime(now) < maxReportDelay
 }
 
 func (c *Core) countCapturedTasks() (taskCount int) {
@@ -157,7 +170,7 @@ func (c *Core) runChunk(class commandClass, chunk []*queuedCommand, now int64) (
 // refuseOverdue answers the tenants' commands that have waited too long behind a stalled log or store.
 func (c *Core) refuseOverdue(class commandClass, now int64) {
 	queue := &c.queues[class]
-	for class == classTenant && queue.length > 0 && now-queue.peek().call.arrivalTime > maxQueueTime {
+	for class == classTenant && queue.computeWaitTime(now) > maxQueueTime {
 		c.setResult(queue.pop(), c.refuseOverload("the log or the store is stalled"))
 	}
 }

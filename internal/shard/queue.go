@@ -131,17 +131,20 @@ func (q *commandQueue) pushForTenant(command *queuedCommand) bool {
 	return true
 }
 
-// peek returns the command that pop would.
-func (q *commandQueue) peek() *queuedCommand {
-	if q.arrivals.count() > 0 {
-		return q.arrivals.list()[0]
+// computeWaitTime returns how long the command that pop would return has waited, or 0 if there is none.
+func (q *commandQueue) computeWaitTime(now int64) int64 {
+	switch {
+	case q.length == 0:
+		return 0
+	case q.arrivals.count() > 0:
+		return now - q.arrivals.list()[0].call.arrivalTime
 	}
-	return q.rotation.list()[0]
+	return now - q.rotation.list()[0].call.arrivalTime
 }
 
 // popChunk fills chunk, up to its capacity, with the next commands.
 func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedCommand {
-	if q.arrivals.count() > 0 && now-q.peek().call.arrivalTime >= maxOrderedWait {
+	if q.arrivals.count() > 0 && q.computeWaitTime(now) >= maxOrderedWait {
 		q.beginRotation()
 	}
 	// Commands that have waited are in no cache.

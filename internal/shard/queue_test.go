@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -30,6 +32,26 @@ func TestQueueRotatesOnlyWhileCongested(t *testing.T) {
 		}
 		if actual.String() != test.expected {
 			t.Errorf("%s: order = %.10s, expected %.10s", test.name, actual.String(), test.expected)
+		}
+	}
+}
+
+func TestReportYieldsToABacklogForABoundedTime(t *testing.T) {
+	f, agent := newLeader(t, 64)
+	f.submit(makeSubmit("a", "x"))
+	f.settle()
+	backlog := make([]*ledgerpb.Command, 4*maxTurnCommands)
+	for index := range backlog {
+		backlog[index] = makeSubmit("b", strconv.Itoa(index))
+	}
+	f.enqueue(nil, backlog...)
+	f.HandleSessionRequest(agent.session, &agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{makeExit(f.state.FindTask("a", "x"), f.log.now)}})
+
+	for _, waitTime := range []int64{minBacklogTime, maxReportDelay - 1, maxReportDelay} {
+		f.log.now = startTime + waitTime
+		f.step()
+		if hasExited, expected := f.state.FindTask("a", "x") == nil, waitTime == maxReportDelay; hasExited != expected || f.queues[classTenant].length == 0 {
+			t.Errorf("after %d ms: exited = %t with %d commands queued, expected %t and a backlog", waitTime, hasExited, f.queues[classTenant].length, expected)
 		}
 	}
 }
