@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Under a short retention, each flush of the expiry table overlaps only the one
@@ -43,5 +44,49 @@ func TestDiscardedFeedLeavesTheFilesAfterAFlush(t *testing.T) {
 	end := makeNumberKey(tableFeed, must(f.readProgress()).FeedFloor)
 	if byteCount := must(f.db.EstimateDiskUsage(makeNumberKey(tableFeed), end)); f.countRows(tableFeed) != feedSegments-1 || byteCount != 0 {
 		t.Errorf("the feed has %d rows and %d discarded bytes in files, expected %d and 0", f.countRows(tableFeed), byteCount, feedSegments-1)
+	}
+}
+
+// pausingFS delays the output of compactions until resume is closed.
+type pausingFS struct {
+	vfs.FS
+	paused chan struct{}
+	resume chan struct{}
+}
+
+func (fs pausingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		select {
+		case fs.paused <- struct{}{}:
+		case <-fs.resume:
+		}
+		<-fs.resume
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestDiscardingTheFeedCancelsNoLongCompaction(t *testing.T) {
+	fs := pausingFS{vfs.NewMem(), make(chan struct{}), make(chan struct{})}
+	f := openFixture(t, Config{FS: fs})
+	flushTask := func() {
+		f.putTask("a", fmt.Sprint(f.state.Sequence()), succeeded)
+		must(0, f.Flush())
+	}
+	for f.db.Metrics().Compact.NumInProgress == 0 {
+		flushTask()
+	}
+	<-fs.paused
+	f.writerMutex.Lock()
+	f.writer.feedBytes = feedSegments
+	f.writerMutex.Unlock()
+	for range feedSegments + 1 {
+		flushTask()
+	}
+	for close(fs.resume); f.db.Metrics().Compact.NumInProgress > 0; {
+		time.Sleep(time.Millisecond)
+	}
+	flushTask()
+	if cancelledCount := f.db.Metrics().Compact.CancelledCount; cancelledCount != 0 || f.countRows(tableFeed) != feedSegments-1 {
+		t.Errorf("%d compactions were cancelled and the feed has %d rows, expected 0 and %d", cancelledCount, f.countRows(tableFeed), feedSegments-1)
 	}
 }

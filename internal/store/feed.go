@@ -143,10 +143,19 @@ func (w *writer) trimFeed() {
 
 // exciseFeed removes the rows up to floor, which must be durable because the removal is.
 // A range tombstone would free their files only once compactions had carried it to them.
-func (w *writer) exciseFeed(floor uint64) error {
+//
+// Pebble cancels a compaction that overlaps the range. One of level 0 can outlast several
+// flushes and would never end, so the removal waits for it, but not for the next one.
+func (s *Store) exciseFeed(floor uint64) error {
+	w := s.writer
 	if floor == w.excisedFeedFloor {
 		return nil
 	}
+	if job := s.baseCompactionJob.Load(); job != 0 && job == cmp.Or(w.awaitedJob, job) {
+		w.awaitedJob = job
+		return nil
+	}
+	w.awaitedJob = 0
 	w.excisedFeedFloor = floor
 	return w.db.Excise(context.Background(), pebble.KeyRange{Start: makeNumberKey(tableFeed), End: makeNumberKey(tableFeed, floor+1)})
 }

@@ -13,6 +13,8 @@ import (
 // see appendName for a name. Only the request index is written at random
 // positions, and its values are empty.
 const (
+	// The feed is first, so that no file of other tables spans the range that exciseFeed removes.
+	tableFeed          = 'W' // last sequence -> Batch
 	tableArtifacts     = 'a' // tenant, name -> object id
 	tableCells         = 'c' // name -> Cell
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
@@ -27,7 +29,6 @@ const (
 	tableSettings      = 's' // key -> Setting
 	tableAudit         = 't' // time, sequence -> AuditEntry
 	tableUsage         = 'u' // tenant -> Usage
-	tableFeed          = 'w' // last sequence -> Batch
 	tableExpiry        = 'x' // time, sequence, part -> the keys to delete one retention after time
 )
 

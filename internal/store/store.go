@@ -98,6 +98,8 @@ type Store struct {
 	written      watermark
 	durableIndex atomic.Uint64
 	fullTenants  atomic.Pointer[map[string]bool]
+	// baseCompactionJob is the running compaction out of level 0, or 0.
+	baseCompactionJob atomic.Int64
 	// filter is the writer's, for readers.
 	filter atomic.Pointer[requestFilter]
 	staged atomic.Pointer[stagedSnapshot]
@@ -179,7 +181,7 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		CacheSize:                   cacheBytes,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
-		L0CompactionThreshold:       24,
+		L0CompactionThreshold:       32,
 		FlushSplitBytes:             1 << 40,
 		L0CompactionFileThreshold:   36,
 		L0StopWritesThreshold:       64,
@@ -189,6 +191,12 @@ func (s *Store) makeOptions(lock *pebble.Lock) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.reportBackgroundError,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = s.reportCorruption(info.Details) },
+			CompactionBegin: func(info pebble.CompactionInfo) {
+				if len(info.Input) > 1 && info.Input[0].Level == 0 && info.Output.Level > 0 {
+					s.baseCompactionJob.CompareAndSwap(0, int64(info.JobID))
+				}
+			},
+			CompactionEnd: func(info pebble.CompactionInfo) { s.baseCompactionJob.CompareAndSwap(int64(info.JobID), 0) },
 		},
 	}
 	// Without a WAL, an ingestion that is queued behind a memtable would not be durable.

@@ -48,6 +48,8 @@ type writer struct {
 	flushDone                  <-chan struct{}
 	flushIndex, flushFeedFloor uint64
 	excisedFeedFloor           uint64
+	// awaitedJob is the compaction that exciseFeed waits for, or 0.
+	awaitedJob int64
 }
 
 // Append queues a commit for writing, and adds it to the change feed. It does not block.
@@ -147,7 +149,7 @@ func (s *Store) startFlush() (err error) {
 func (s *Store) finishFlush() error {
 	s.writer.flushDone = nil
 	s.durableIndex.Store(s.writer.flushIndex)
-	return s.writer.exciseFeed(s.writer.flushFeedFloor)
+	return s.exciseFeed(s.writer.flushFeedFloor)
 }
 
 func (s *Store) writePending() error {
