@@ -39,7 +39,11 @@ type storedCluster struct {
 func startCluster(t *testing.T) storedCluster {
 	shape := devcluster.NewShape(3, 1)
 	shape.ServerCount = 1
-	return storedCluster{clustertest.Start(t, shape), t}
+	c := storedCluster{clustertest.Start(t, shape), t}
+	// The upload gives the directory the revision of a stored one, whose keys would otherwise replace its own.
+	_, err := c.Tenant.UploadArtifact(t.Context(), "", "words", strings.NewReader(artifactContent), int64(len(artifactContent)), nil)
+	c.require(err)
+	return c
 }
 
 func (c storedCluster) require(err error) {
@@ -87,15 +91,13 @@ func TestRecordRelease(t *testing.T) {
 	}
 	c, ctx := startCluster(t), t.Context()
 	c.run("cluster", "policy", "--task-retention", "3650d", "--object-retention", "3650d")
-	_, err := c.Tenant.UploadArtifact(ctx, "", "words", strings.NewReader(artifactContent), int64(len(artifactContent)), nil)
-	c.require(err)
 	c.run("task", "submit", "--tenant", clustertest.TenantName, "--id", "sorted", "--power", "10W", "--duration", "1m", "--deadline", "1h",
 		"--input", "words", "--output", "sorted.txt", "--wait", "--", "sh", "-c", "sort /umbra/inputs/words | tee sorted.txt")
 	// The restart leaves the records above in the store, and the kill those below only in the log.
 	server := c.FindProcess("server-0")
 	server.Stop()
 	c.require(server.Start(ctx))
-	_, err = c.Tenant.Submit(ctx, "running", newSpec(year))
+	_, err := c.Tenant.Submit(ctx, "running", newSpec(year))
 	c.require(err)
 	clustertest.WaitUntil(t, "the job has two checkpoints", func() bool { return c.getTask("running").Checkpoint.GetOutputCount() >= 2 })
 

@@ -10,6 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+func (f *fixture) waitForCompactions() {
+	for f.db.Metrics().Compact.NumInProgress > 0 {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 // Under a short retention, each flush of the expiry table overlaps only the one
 // before it. Each then adds a sublevel, which every read pays for, although no key
 // is covered often enough to reach a high L0CompactionThreshold.
@@ -24,9 +30,7 @@ func TestChainOfOverlappingFlushesIsCompacted(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for f.db.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(time.Millisecond)
-		}
+		f.waitForCompactions()
 		if sublevelCount := f.db.Metrics().Levels[0].Sublevels; sublevelCount > maxSublevels {
 			t.Fatalf("level 0 has %d sublevels after %d flushes, expected at most %d", sublevelCount, flushIndex+1, maxSublevels)
 		}
@@ -41,6 +45,8 @@ func TestDiscardedFeedLeavesTheFilesAfterAFlush(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
+	f.waitForCompactions()
+	must(0, f.Flush())
 	end := makeNumberKey(tableFeed, must(f.readProgress()).FeedFloor)
 	if byteCount := must(f.db.EstimateDiskUsage(makeNumberKey(tableFeed), end)); f.countRows(tableFeed) != feedSegments-1 || byteCount != 0 {
 		t.Errorf("the feed has %d rows and %d discarded bytes in files, expected %d and 0", f.countRows(tableFeed), byteCount, feedSegments-1)
@@ -82,9 +88,8 @@ func TestDiscardingTheFeedCancelsNoLongCompaction(t *testing.T) {
 	for range feedSegments + 1 {
 		flushTask()
 	}
-	for close(fs.resume); f.db.Metrics().Compact.NumInProgress > 0; {
-		time.Sleep(time.Millisecond)
-	}
+	close(fs.resume)
+	f.waitForCompactions()
 	flushTask()
 	if cancelledCount := f.db.Metrics().Compact.CancelledCount; cancelledCount != 0 || f.countRows(tableFeed) != feedSegments-1 {
 		t.Errorf("%d compactions were cancelled and the feed has %d rows, expected 0 and %d", cancelledCount, f.countRows(tableFeed), feedSegments-1)
