@@ -1,7 +1,7 @@
 # Decisions a second on one shard
 
 The target is 100,000 a second, five times a batched ledger on etcd. A first round reached about half of
-that rate, and a [second](#the-second-round) about two thirds.
+that rate, and a [second](#the-second-round) about two thirds. [serial-loop.md](serial-loop.md) has the third.
 All machines are AMD EPYC virtual machines with 1 MiB of L2 cache a core and a shared L3.
 
 ## Roofline
