@@ -98,6 +98,48 @@ These machines are slow to touch memory for the first time, which may be why the
 stopped each cluster before its check had ended. Two of those histories show 3 acknowledged tasks as lost; each was acknowledged within
 0.2 s of the stop, and the watch never got it.
 
+## Scaling: the load's window, not the slowest machine
+
+We had twice blamed the slowest machine. A control refuted that: five separate clusters of three, all saturated at the same time on the
+same 15 machines, decided 126,000 to 146,000 a second each and 704,000 in all. The same build as one cluster decided 505,000, and the longest
+queue moved from server to server.
+
+| Suspect | Finding |
+| --- | --- |
+| Forwarding | Each server answered an equal share and led one shard; only the 1% of pinned tasks take a hop |
+| Generators, agents, simulator | Under 4 of 8 cores each |
+| The slowest machine | Worth about a tenth: five times the slowest of the five clusters is 630,000 |
+| A slow shard blocks others inside Umbra | No. Under open-loop load of 16,000 to 36,000 a second a shard, the p99 of 15 servers was 75, 115, 275, 850, 790 and 920 ms, and that of 3 was 78, 70, 207, 655, 510 and 565 |
+| The load's bound on outstanding requests | The cause |
+
+A saturated shard pauses now and then for some hundreds of milliseconds, for example while its store catches up. The load
+shared one window among all shards, and 24,000 requests are 60 ms of the cluster's work. Once a paused shard held them all, the load
+sent nothing to the other 14. Some shard of 15 is paused five times as often as one of 3, and the window grew only twofold.
+
+| Outstanding for each shard | 3 servers | 15 servers | Ratio |
+| --- | --- | --- | --- |
+| 4,000 at 3 servers and 1,600 at 15, as before | 98,000 to 127,000 on five sets of machines | 405,000 | 3.6 |
+| 6,000 and 4,000, a faster build | 126,000 to 146,000 | 505,000 | 3.6 |
+| 15,000, the next build | Not run | 628,000 | |
+
+So the window is now 15,000 for each shard at every size. It no longer overloads the slowest shard, because a server's flow control holds
+a stream's excess in the client. A large window could flatter the result by letting a slow shard fall behind, so
+[throughput.md](../docs/throughput.md#scaling) also gives the slowest shard's rate. Nothing in the design changed.
+
+## What a collection costs
+
+With 550,000 waiting tasks a shard and no wave, five clusters of three ran side by side, 60 s a run. A mark takes about 0.5 s of every 7.
+
+| Variant | Streamed p99, ms |
+| --- | --- |
+| As it is | 20, 20, 23, 24, 26 |
+| A goroutine that yields throughout the mark, so that idle mark workers give up their P | 21, 23, 24, 27, 32 |
+| The same with `GOMAXPROCS=8` | 33 |
+| `GOMAXPROCS=5` | 22, 25 |
+| No collection | 18 |
+
+We had read in the runtime that an idle mark worker neither steals goroutines nor runs timers, and expected that to be the tail. It is not, and the change was dropped.
+
 ## A shard that is down
 
 12 shards; two servers were killed for 20 s, which left three shards without a quorum. Latencies are those of the
@@ -133,7 +175,35 @@ simulator, which carry those events, so we think that they were lost there; the 
 
 Together: half of the sessions were back 4 s after the cut ended, 96% after 15 s and all after 29 s. They were not
 measured apart. In a second run, with the agents on seven machines instead of eight, 96% took 30 s and 762 cells were
-fenced; the promises held. Keeping the old connection through the cut would make a short one free, but does nothing for a long one.
+fenced; the promises held.
+
+Two faults remained. The longer fence timeout was still a fixed one, 32 s, so a slow reconnection fenced its own stragglers. And a
+session that had returned still ended after 1.5 s of silence, so congestion undid the progress.
+
+| Change | Why |
+| --- | --- |
+| After a mass silence, no cell is fenced until the count of disconnected cells has reached no new extreme for four cell timeouts | While others still return, silence is no evidence. A cell that flaps sets no new extreme, so it cannot postpone the fence for good |
+| An agent adds a random part of the window to its timeouts, and no longer sleeps between attempts | Attempts come at the same rate, but a handshake or a session that is only slow survives |
+
+In two runs, 96% of the sessions were back 8 and 6 s after the cut ended, and all after 13 and 11 s. The second was checked: 62,455 cells
+became unreachable and none was fenced. We had hoped that most connections would outlive a short cut. Few did; we think that
+TCP's next retransmission, after about 6 s, comes too late.
+
+The p99 with so many connections has another cause. At first we blamed the keepalives, which left in bursts of 800 every 100 ms.
+
+| 12,800 connections on 3 servers, one run each | p99, ms | Verdict |
+| --- | --- | --- |
+| Before | 34 | Goroutines waited 4 to 9 ms for a core at each burst |
+| Keepalives spread over the 100 ms | 35 | Kept: that wait fell to about 1 ms |
+| A keepalive every 1.1 s instead of 0.4 | 20, and 0.3 cores less | Dropped: an agent would notice a silent leader only after its cells count as unreachable |
+| A later build, on other machines | 119 | |
+| The same without collections | 24 | The cause |
+
+A goroutine's first allocation in a mark pays for at least 64 KiB of scanning, and a connection has several goroutines. With 4,270
+connections these assists took 0.8 s of CPU in each collection, against under 0.01 s without, so every core was busy for the 0.3 s of each mark.
+The harness made that worse: each of its connections carries the certificate of a whole process, here with 430 cells, and those parsed names
+were 63% of a server's live objects. An agent of one cell has one. Collecting five times less often would hide the rest from the p99,
+for 2.7 GB a server, which the bound of 2 KiB a task does not allow.
 
 ## Memory and restart
 
@@ -180,8 +250,9 @@ This is an estimate: 640,000 cells, 88 million live tasks and 400,000 requests a
 | Streams | A client has one stream a shard. At 2,700 requests a second a shard, a client of a few holds one request a message, so packets, not decisions, fill a server | Fewer, larger clients; a short delay before a send |
 | The directory | Every server caches all 40,000 platforms, and probes every shard four times a second: 90,000 reads a second in all | Probe on use; send directory deltas |
 | Quota shares | One leader visits 32 tenants a second, and reads every shard twice for each: 9,600 reads a second, and minutes to reach a tenant among thousands | Ask only the shards on which the tenant has tasks |
-| The request index | 30 days at a mean of 2,300 a second is 6 billion IDs, 40 million a shard. A rebalance scans all of a shard's to move any | Key the index by slot, and partition it by time |
+| The request index | 30 days at a mean of 2,300 a second is 6 billion IDs, 40 million a shard. A rebalance scans all of a shard's to move any, and copies about 30,000 a second: 20 minutes to fill one new shard | Key the index by slot, and partition it by time |
 | Listing and watching | One watch holds a poll on every shard, and any shard that is down fails a listing | Index tenants by shard |
+| Agents' connections | A leader keeps its 4,300, but a cut of all of them costs the network 1.1 million handshakes in about 10 s | TLS session resumption; one relay a platform |
 | Pinned tasks | Nearly all of them cost a pointer, and a second commit | Let the pin choose the home |
 
 The first two cost a fraction. We expect the directory and the quota rotation to break first, because their cost is the

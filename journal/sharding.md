@@ -56,8 +56,22 @@ whose task had never been decided: the new home was free to forward the retry ba
 such IDs then failed for good. Now the owner of an ID never changes. The new home gets a pointer to itself, and a
 submission that has followed a pointer passes over any pointer at the owner.
 
-The copy is deliberately slow: one page of 250 IDs at a time, from one old home after another. Moving 187 slots of a cluster with about
-7 million IDs left the p99 at 33 to 42 ms, and had not ended when we stopped it after 90 s.
+The first copy took one page of 250 IDs at a time, from one old home after another. Moving 187 slots of a cluster with about
+7 million IDs had not ended when we stopped it after 90 s. Each page waits for a linearizable read and then for a commit, so round
+trips bound it. We repeated that on three machines: 185 slots with 1.25 million IDs, from two shards to the third, at 16,000 requests a second. Each row is one run.
+
+| Copy | Time | p99 of the minute, and of its worst 10 s | Cores for reading, at an old home |
+| --- | --- | --- | --- |
+| One scan of the request index | Over 56 s | 42, 52 | |
+| Four scans of it for each old home | 47 s | 82, 107 | 0.85, in random reads of the records |
+| One scan of the records for each old home | Over 56 s | 47, 52 | 0.24 |
+| The same in pages of 1,000. Kept | 43 s | 64, 136 | |
+
+That is 29,000 IDs a second into one shard. Those machines have a p99 above 100 ms at such a rate of ordinary requests too, so the remaining
+trade is between the time and the new home's latency. We took the shorter time, since a moving slot depends on two shards until the copy ends.
+
+Reading the old code also showed a race, which we did not reproduce. It skipped a record that a newer one had superseded, counting on the scan to reach the newer.
+That one could have been written after the page's iterator was opened. The scan now returns the newer record instead.
 
 ## Quotas
 
@@ -85,6 +99,9 @@ flaw: it counted every shard's platforms again for each one.
 | --- | --- | --- |
 | List every cell (3 runs) | 1.3 to 1.9 s | 0.43 to 0.51 s |
 | First telemetry of 32,000 platforms | 7.4 and 7.7 s | 1.0 s |
+
+On 15 machines the same listing took 7 s, because each page refilled its shards one after another, at a round trip each. They now
+fetch their next pages together, and it takes about 3 s.
 
 A watch at first ended when any shard was unavailable, so one shard's outage stopped every waiting
 client. It now retries that shard while another answers, and a watch of one task follows only its owner.
