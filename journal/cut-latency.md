@@ -45,3 +45,36 @@ The concurrent drafts gained less than we expected. Two thirds of `publishTeleme
 command has only 2 to 3 ms of such work for its goroutines to wake up for, and the loop also applies, encodes
 and publishes each transaction. The planner stays deterministic: it is given an executor, and its result does
 not depend on it. The one change in policy is that the cells of a command all see the tenants' totals from before it.
+
+## The full scenario
+
+The full scenario still took 237 to 283 ms. We played it up to 3 s after the cut, with all 645 processes on 16 cores of a busy
+machine, where it took 415 to 525 ms. The history and a sample of every process's stacks showed three causes.
+
+1. **Progress reports.** Each agent suspends 23 jobs by itself, and reports them 100 ms later. From then on, reports had 2 ms of
+   the loop for each 4 ms of limits, and 1,700 to 2,700 transactions came between the first cell and the last. A cut that
+   ends within about 150 ms hardly meets them, which is why a faster host had hidden this.
+2. **The heap.** First touches of huge pages took 150 to 200 ms of CPU in each server, and the burst set off a collection.
+3. **The machine.** In 350 ms the processes used 4.6 s of CPU: agents 1.6, the leader 1.2, the followers 0.9, the simulator 0.5
+   and the runner 0.4. The loop was on a core for 146 ms.
+
+Times are in ms from the change of the limit, one figure a run. Rows are cumulative. Only the third to the fifth were alternated, and other load varied.
+
+| Change | Last cell planned | Publisher answered | Watcher has it |
+| --- | --- | --- | --- |
+| Before | 335, 356, 367, 423 | 354 (the first run) | 425, 415, 467, 525 |
+| Reports wait for the cut; 32 cells a command; drafts read their cells concurrently | 316, 309 | 360, 334 | 412, 452 |
+| Drafts reuse their buffers | 314, 389 | 361, 449 | 378, 464 |
+| No collection in a burst's first 600 ms | 213, 217 | 264, 265 | 365, 444 |
+| Up to 96 MiB stay prefaulted | 178, 254 | 219, 296 | 386, 467 |
+| Watch results of 256 KiB, sized by generated code | 231, 255, 178 | 261, 294, 227 | 361, 463, 353 |
+| An experiment: agents under `SCHED_IDLE` | 117, 126 | 135, 140 | 247, 233 |
+
+Only the delay of the collection clearly gained by itself on those cores. The second row took `BenchmarkCut` from 143 to 91 ms together with
+the third, and removed the transactions in between, but the freed time went to the other processes. Prefetching each draft's records before its commit gained nothing (81 ms with and without).
+
+The last row estimates a fleet whose agents have their own processors. We did not keep it: it changes the measurement
+and not the product, and the metered draw then followed in 330 ms in place of 50.
+
+The report now gives both the publisher's answer, which is the target's "last commit", and the earlier figure, which includes
+sending 14,720 tasks to a watcher. The runner also times a response when it arrives; before, it first recorded the preceding ones.

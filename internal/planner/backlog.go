@@ -38,6 +38,9 @@ const (
 type backlog struct {
 	waiters         map[uint64]*waiter
 	alarms, retries *btree.BTreeG[queueItem]
+	// optionalRetries replaces retries for the waiters with isRetryOptional. None runs before nextOptionalAt.
+	optionalRetries *btree.BTreeG[queueItem]
+	nextOptionalAt  int64
 	// deadlineCounts counts the waiters with hasDeadlineCount by the second of their deadline.
 	deadlineCounts map[int64]int64
 }
@@ -53,10 +56,12 @@ type waiter struct {
 	tier               tier
 	heatClass          int8
 	hasDeadlineCount   bool
+	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
+	isRetryOptional bool
 }
 
 func newBacklog() backlog {
-	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue(), deadlineCounts: map[int64]int64{}}
+	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue(), optionalRetries: newQueue(), deadlineCounts: map[int64]int64{}}
 }
 
 func (b *backlog) getNextWakeTime() int64 {
@@ -65,6 +70,9 @@ func (b *backlog) getNextWakeTime() int64 {
 		if item, found := queue.Min(); found {
 			wakeTime = min(wakeTime, item.key)
 		}
+	}
+	if item, found := b.optionalRetries.Min(); found {
+		wakeTime = min(wakeTime, max(item.key, b.nextOptionalAt))
 	}
 	return wakeTime
 }
@@ -88,6 +96,8 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 		alarm: computeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued,
 	}
 	now := p.state.Time()
+	w.isRetryOptional = task.StartedAt == 0 && !isBooked(task) && !hasLostReservation(task) && spec.EarliestStart <= now &&
+		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !p.fleet.isLarge(spec)
 	p.backlog.waiters[task.Id] = w
 	switch {
 	case isBooked(task):
@@ -140,11 +150,15 @@ func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 }
 
 func (p *Planner) setRetry(w *waiter, retry int64) {
+	queue := p.backlog.retries
+	if w.isRetryOptional {
+		queue = p.backlog.optionalRetries
+	}
 	if w.retry != Never {
-		p.backlog.retries.Delete(w.newItem(w.retry))
+		queue.Delete(w.newItem(w.retry))
 	}
 	if w.retry = retry; retry != Never {
-		p.backlog.retries.Set(w.newItem(retry))
+		queue.Set(w.newItem(retry))
 	}
 }
 
@@ -242,12 +256,20 @@ func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, why cause) {
 
 // retryWaiters searches again for the waiters whose retry time has come.
 func (p *Planner) retryWaiters(now int64) {
-	for p.hasEffortLeft() {
-		item, found := p.backlog.retries.Min()
-		if !found || item.key > now {
-			return
+	retryFirst := func(queue *btree.BTreeG[queueItem]) bool {
+		item, found := queue.Min()
+		if !found || item.key > now || !p.hasEffortLeft() {
+			return false
 		}
 		p.retryWaiter(now, item.waiter)
+		return true
+	}
+	for retryFirst(p.backlog.retries) {
+	}
+	for effort := p.getEffort(); now >= p.backlog.nextOptionalAt && retryFirst(p.backlog.optionalRetries); {
+		if p.effortRate.perMillisecond > busyEffortRate {
+			p.backlog.nextOptionalAt = now + (p.getEffort()-effort)/busyRetryEffortRate
+		}
 	}
 }
 

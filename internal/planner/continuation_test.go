@@ -53,3 +53,18 @@ func TestJobWithLargeStateIsNotRelocated(t *testing.T) {
 
 	s.expectDecision("whole", deferred, "INSUFFICIENT_POWER")
 }
+
+// A profile that left the job uncovered would be extended and sped up in turn, without end.
+func TestSpeedupOfAStagingJobStillCoversIt(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	task := copyTask(s.submit("a", 100, minute, hour))
+	task.WorkTime = s.now + 10*second
+	task.Reservation = []*pb.Segment{{Start: task.WorkTime, End: task.WorkTime + minute, Power: 100 * watt}}
+	cell := s.planner.fleet.cells.Get("p0-c0")
+
+	demand := s.planner.newCellDemand(s.now, task, cell)
+	profile, _ := cell.Timeline.Fit(&demand, nil)
+	replaceProfile(s.now, task, profile)
+
+	expectEqual(t, "uncovered work", computeUncoveredWork(task), 0)
+}

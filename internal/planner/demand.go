@@ -27,12 +27,18 @@ const (
 	RejectionMargin = 3_000
 	// startLead is how long before its reservation a deferred start is committed.
 	startLead = 100
-	// minRun is the shortest run that is planned before a suspension.
-	minRun = 500
+	// minRun is the shortest run that is planned before a suspension, or the duration over minRunDivisor if that is less.
+	minRun        = 500
+	minRunDivisor = 16
 )
 
-// A large task cannot give way to a ramp in small steps, so it starts only with largeHeadroomFactor times the headroom.
-const largeHeadroomFactor = 5
+// For how many milliseconds of a ramp a profile leaves room, in place of rampLookahead.
+const (
+	// minRampLookahead reaches the next publication. It suffices for a job with the slack to yield then.
+	minRampLookahead = 1_000
+	// largeRampLookahead is for a new instance of a large task, which cannot yield in small steps.
+	largeRampLookahead = 20_000
+)
 
 // moveAllowanceFactor times the wire time of its state lets a move wait for others on the backplane.
 const moveAllowanceFactor = 4
@@ -69,6 +75,8 @@ func isSlowed(task *ledgerpb.Task) bool {
 		segments[0].Start > task.WorkTime || computeUncoveredWork(task) > 0
 }
 
+func computeMinRun(spec *ledgerpb.Spec) int64 { return min(minRun, spec.Duration/minRunDivisor) }
+
 // getPaddingTime returns the time that a new instance needs before it works, without transfers.
 func getPaddingTime(spec *ledgerpb.Spec) int64 {
 	return profilePadding + int64(getDataClass(spec))*dataPadding + spec.StateBytes/restoreBytesPerMillisecond
@@ -101,7 +109,7 @@ func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64)
 	return timeline.Demand{
 		Load: getLoad(spec), MinPower: spec.MinPower, Work: remainingWork + spec.Power*padding,
 		Start: max(now, spec.EarliestStart), LatestStart: max(now, spec.Deadline-RejectionMargin), End: spec.Deadline - margin,
-		MinRun: minRun, IsContinuous: spec.ForbidSuspension,
+		MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
 }
 
@@ -119,7 +127,8 @@ func (p *Planner) computeStartMargin(task *ledgerpb.Task) int64 {
 // Near the deadline, its padding gives way.
 func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline.Demand {
 	spec := task.Spec
-	work := computeRemainingWork(now, task) + ledger.SumWork(task.Reservation, now, task.WorkTime)
+	// What the profile grants while the job is still staged does none of its work.
+	work := computeRemainingWork(now, task) + spec.Power*max(0, task.WorkTime-max(now, spec.EarliestStart))
 	slack := spec.Deadline - now - timeline.DivideUp(work, spec.Power)
 	padding := profilePadding + p.margins.getExtraPadding(spec)
 	if decision := task.Decision; decision.Reason == umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED && computeUncoveredWork(task) > 0 {
@@ -128,7 +137,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 	}
 	demand := timeline.Demand{
 		Load: getLoad(spec), MinPower: spec.MinPower, Work: max(1, work+spec.Power*min(max(0, slack/2), padding)),
-		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: minRun, IsContinuous: spec.ForbidSuspension,
+		Start: max(now, spec.EarliestStart), LatestStart: Never, End: spec.Deadline, MinRun: computeMinRun(spec), IsContinuous: spec.ForbidSuspension,
 	}
 	if spec.ForbidSuspension {
 		demand.LatestStart = demand.Start
@@ -140,7 +149,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := p.newContinuationDemand(now, task)
-		demand.Headroom = cell.cut.getHeadroom(now)
+		demand.Headroom = computeHeadroom(now, &demand, cell, false)
 		return demand
 	}
 	return p.adaptDemand(now, task, p.newDemand(now, task, computeRemainingWork(now, task)), cell)
@@ -153,14 +162,24 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
-	demand.Headroom = cell.cut.getHeadroom(now)
-	if demand.Headroom != (timeline.Load{}) && p.fleet.isLarge(task.Spec) {
-		demand.Headroom = timeline.Load{Power: largeHeadroomFactor * demand.Headroom.Power, Heat: largeHeadroomFactor * demand.Headroom.Heat}
+	if now < cell.cut.headroomExpiry {
+		demand.Headroom = computeHeadroom(now, &demand, cell, p.fleet.isLarge(task.Spec))
 	}
 	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
 		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
 	}
 	return demand
+}
+
+// computeHeadroom returns the load that a profile for demand leaves free for the rest of a ramp, up to its own end.
+func computeHeadroom(now int64, demand *timeline.Demand, cell *cellEntry, isLargeInstance bool) timeline.Load {
+	lookahead, runTime := int64(rampLookahead), demand.Work/demand.Load.Power
+	if isLargeInstance {
+		lookahead = largeRampLookahead
+	} else if demand.End-now > 2*runTime {
+		lookahead = minRampLookahead
+	}
+	return cell.cut.predictFall(now, min(lookahead, demand.Start-now+runTime+minRampInterval))
 }
 
 // computeMoveAllowance returns the slack that the first profile of a task with

@@ -20,10 +20,9 @@ const (
 	maxChangesPerPass = 64
 	// maxDueVisits bounds the cells that one Tick ranks again because time has passed.
 	maxDueVisits = 256
-	// While the planner's effort is busyEffortRate a millisecond, each unit that a fill spends in vain
+	// While the planner's effort is at busyEffortRate, each unit that a fill spends in vain
 	// delays the cell's next fill by a millisecond. An idle planner so tries at every change, and a busy one seldom.
-	busyEffortRate = 1_000
-	maxFillDelay   = 500
+	maxFillDelay = 500
 	// usefulEffort is how much effort each transaction of a fill justifies.
 	usefulEffort = 4 * commitEffort
 	// minSpeedup is the least milliseconds by which a new profile must finish earlier.
@@ -206,7 +205,9 @@ func (c *queueCursor) computeScore(now int64, free timeline.Load) int64 {
 // number of waiters beyond those that it starts or demotes. It returns false if
 // it has stopped at maxChangesPerPass.
 func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
-	getFree := func() timeline.Load { return cell.Timeline.At(now).Free().Minus(cell.cut.getHeadroom(now)) }
+	getFree := func() timeline.Load {
+		return cell.Timeline.At(now).Free().Minus(cell.cut.predictFall(now, minRampLookahead))
+	}
 	if p.fleet.all.queues.counts[source]+cell.platform.queues.counts[source] == 0 {
 		return true
 	}
@@ -263,7 +264,7 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if ledger.IsStarted(old) {
 		return p.pullTask(now, old, cell)
 	}
-	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 {
+	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.mustAvoid(now, old, cell) {
 		return false
 	}
 	demand := p.newCellDemand(now, old, cell)

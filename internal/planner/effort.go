@@ -11,6 +11,14 @@ const (
 	commitEffort = 4
 )
 
+// Rates of effort, for each millisecond.
+const (
+	// busyEffortRate takes about half of a core.
+	busyEffortRate = 1_000
+	// busyRetryEffortRate is what optional retries get beyond that.
+	busyRetryEffortRate = 20
+)
+
 // effortWindow is over how many milliseconds the rate of effort is measured.
 const effortWindow = 250
 

@@ -109,6 +109,23 @@ func TestOneTickStartsPartOfACrowdedCell(t *testing.T) {
 	expectEqual(t, "started power", s.sumPower("task"), 500)
 }
 
+func TestBusyPlannerRationsOptionalRetries(t *testing.T) {
+	const waiterCount, duration = 2_000, 100
+	countReads := func(effortPerMillisecond int64) int64 {
+		s := newTestShard(t, 1, 1)
+		s.publish("p0-c0", 200)
+		s.submitMany("task", waiterCount, 10, minute, hour)
+		s.now += firstRetryDelay
+		s.planner.effort += firstRetryDelay * effortPerMillisecond
+		readCount := s.state.ReadCount()
+		s.advance(duration)
+		return s.state.ReadCount() - readCount
+	}
+	if idleCount, busyCount := countReads(0), countReads(busyEffortRate); idleCount < waiterCount || busyCount == 0 || busyCount > waiterCount*3/4 {
+		t.Errorf("reads = %d when idle and %d when busy, expected all of %d waiters and a part", idleCount, busyCount, waiterCount)
+	}
+}
+
 // BenchmarkFleet plays one shard of the large load tests in virtual time. It reports the share
 // of a core that each kind of call takes, and the 99.99th percentile of the time of a Tick.
 func BenchmarkFleet(b *testing.B) {

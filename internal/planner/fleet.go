@@ -8,6 +8,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
@@ -34,8 +35,12 @@ type fleet struct {
 	// unranked and changed list the cells with isUnranked and isChanged.
 	unranked, changed []*cellEntry
 	visits            cellHeap
-	// power sums the customers' present power limits on the schedulable cells.
-	power int64
+	// power and heat sum the customers' present limits on the schedulable cells.
+	power, heat int64
+	// requestedLoad sums the live tasks. pinnedPowers divides the power of the pinned ones among their platforms, existing or not.
+	requestedLoad    timeline.Load
+	pinnedPowers     map[string]int64
+	totalPinnedPower int64
 	// liveBySize counts the live tasks by the size class of their power.
 	liveBySize [sizeClassCount]int
 	burst      burst
@@ -51,6 +56,8 @@ type pool struct {
 	byFreeLoad loadIndex
 	ratings    ratingSet
 	queues     waitQueues
+	// power and pinnedPower are a platform's terms of fleet.power and fleet.pinnedPowers.
+	power, pinnedPower int64
 }
 
 // cellEntry is a cell with what the planner derives for it.
@@ -66,9 +73,9 @@ type cellEntry struct {
 	heapKey       int64
 	heapIndex     int32
 	isRemoved     bool
-	// countedPower is the cell's term of fleet.power.
-	countedPower  int64
-	criticalPower int64
+	// countedPower and countedHeat are the cell's terms of fleet.power and fleet.heat.
+	countedPower, countedHeat int64
+	criticalPower             int64
 	// bookedMemory sums the memory of the tasks that have a reservation and no instance yet.
 	bookedMemory int64
 	// nextLimitAt is when the limits next change, if it is in the future.
@@ -100,15 +107,16 @@ type taskFields struct {
 
 func newFleet() fleet {
 	return fleet{
-		all:       &pool{byFreeLoad: loadIndex{level: fleetLevel}},
-		platforms: map[string]*pool{},
+		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}},
+		platforms:    map[string]*pool{},
+		pinnedPowers: map[string]int64{},
 	}
 }
 
 func (f *fleet) getOrAddPlatform(name string) *pool {
 	platform := f.platforms[name]
 	if platform == nil {
-		platform = &pool{byFreeLoad: loadIndex{level: platformLevel}}
+		platform = &pool{byFreeLoad: loadIndex{level: platformLevel}, pinnedPower: f.pinnedPowers[name]}
 		f.platforms[name] = platform
 	}
 	return platform
@@ -139,7 +147,7 @@ func (f *fleet) removeCell(name string) {
 	entry := f.cells.Get(name)
 	f.cells.Delete(name)
 	entry.isRemoved, entry.isSchedulable = true, false
-	f.power -= entry.countedPower
+	f.countLimit(entry, timeline.Load{})
 	f.visits.remove(entry)
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
@@ -150,6 +158,11 @@ func (f *fleet) removeCell(name string) {
 
 // replaceTask observes the replacement of old by task. Either may be nil.
 func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
+	if old == nil {
+		f.countRequest(task.Spec, 1)
+	} else if task == nil {
+		f.countRequest(old.Spec, -1)
+	}
 	f.countTask(old, -1)
 	f.countTask(task, 1)
 	if task != nil || !f.absorbExit(old) {
@@ -243,15 +256,14 @@ func (f *fleet) rankCells(now int64) {
 }
 
 func (f *fleet) rankCell(now int64, cell *cellEntry) {
-	f.power -= cell.countedPower
-	cell.countedPower, cell.rankTolerance = 0, 0
 	if !cell.isSchedulable {
+		f.countLimit(cell, timeline.Load{})
+		cell.rankTolerance = 0
 		f.all.byFreeLoad.remove(cell)
 		cell.platform.byFreeLoad.remove(cell)
 		return
 	}
-	cell.countedPower = cell.Timeline.At(now).Limit.Power
-	f.power += cell.countedPower
+	f.countLimit(cell, cell.Timeline.At(now).Limit)
 	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
 	key := min(free.Power, free.Heat)
 	if cell.TaskCount() >= ledger.MaxTasksPerCell {
@@ -260,6 +272,14 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	cell.rankTolerance = key / bucketsPerOctave
 	f.all.byFreeLoad.put(cell, key)
 	cell.platform.byFreeLoad.put(cell, key)
+}
+
+// countLimit makes limit the cell's term of the totals.
+func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
+	f.power += limit.Power - cell.countedPower
+	f.heat += limit.Heat - cell.countedHeat
+	cell.platform.power += limit.Power - cell.countedPower
+	cell.countedPower, cell.countedHeat = limit.Power, limit.Heat
 }
 
 func (f *fleet) getNextVisitTime() int64 {

@@ -78,6 +78,12 @@ func (h *cutHistory) getHeadroom(now int64) timeline.Load {
 	return h.headroom
 }
 
+// predictFall returns by how much a ramp lowers the limits within lookahead milliseconds.
+func (h *cutHistory) predictFall(now, lookahead int64) timeline.Load {
+	headroom := h.getHeadroom(now)
+	return timeline.Load{Power: headroom.Power * lookahead / rampLookahead, Heat: headroom.Heat * lookahead / rampLookahead}
+}
+
 // findLimitIndex returns the index of the step that holds at time. limits is not empty.
 func findLimitIndex(limits []*ledgerpb.LimitStep, time int64) int {
 	index := 0

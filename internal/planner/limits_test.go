@@ -117,6 +117,21 @@ func TestReelectedLeaderReleasesNoOutdatedLimits(t *testing.T) {
 	expectEqual(t, "power limit", findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power, 700*watt)
 }
 
+func TestRampHeadroomBindsOnlyLongJobsWithoutSlack(t *testing.T) {
+	for name, job := range map[string]struct {
+		duration, timeout int64
+		isStarted         bool
+	}{"long": {minute, minute + 5*second, false}, "short": {second, 2 * second, true}, "with slack": {minute, hour, true}} {
+		s := newTestShard(t, 1, 1)
+		s.submitMany("task", 13, 100, 10*minute, hour)
+		for _, powerWatts := range []int64{1900, 1800} {
+			s.advance(second)
+			s.publish("p0-c0", powerWatts)
+		}
+		expectEqual(t, "start of the job "+name, s.submit(name, 100, job.duration, job.timeout).StartedAt != 0, job.isStarted)
+	}
+}
+
 func TestRampRedecidesFewTasks(t *testing.T) {
 	const taskCount = 60
 	s := newTestShard(t, 1, 1)

@@ -99,6 +99,10 @@ func (s *search) probe(cell *cellEntry) bool {
 	if s.firstHost == nil {
 		s.firstHost = cell
 	}
+	isMismatch := p.fleet.isMismatch(spec, cell)
+	if isMismatch && p.mustAvoid(s.now, s.task, cell) {
+		return false
+	}
 	demand := p.adaptDemand(s.now, s.task, s.demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)
 	profile, found := p.fitProfile(s.now, s.task, cell, &demand)
@@ -110,6 +114,9 @@ func (s *search) probe(cell *cellEntry) bool {
 	if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL && cell.criticalPower > 0 &&
 		cell.criticalPower+spec.Power > cell.countedPower/100*maxCriticalCellPercent {
 		cost, isIdeal = cost+2, false
+	}
+	if isMismatch {
+		cost, isIdeal = cost+1, false
 	}
 	if cost < s.bestCost {
 		s.best, s.bestCost = cell, cost

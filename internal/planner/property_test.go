@@ -143,7 +143,8 @@ func describeIndexes(p *Planner) string {
 	slices.Sort(lines)
 	counts := p.fleet.all.queues.counts
 	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.alarms.Len(), counts[0]+counts[1]-queuedCount,
-		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize, p.backlog.deadlineCounts)
+		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize, p.backlog.deadlineCounts,
+		p.fleet.requestedLoad, p.fleet.pinnedPowers, p.fleet.totalPinnedPower, p.fleet.platforms["p0"].pinnedPower)
 }
 
 func TestRandomCommandsKeepPromisesAndIndexes(t *testing.T) {

@@ -71,7 +71,7 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 }
 
 func hasLostReservation(task *ledgerpb.Task) bool {
-	reason := task.Decision.Reason
+	reason := task.Decision.GetReason()
 	return reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED || reason == umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED
 }
 

@@ -12,9 +12,9 @@ import (
 // decision if that window is free, and otherwise when it has come.
 // A longer lead is a better claim. See journal/booking.md.
 const (
-	bookingLeadPercent = 20
+	bookingLeadPercent = 10
 	// largeLeadFactor lengthens the lead of a large task, for which a cell must drain.
-	largeLeadFactor = 4
+	largeLeadFactor = 8
 	// lowLeadPercent shortens the lead of batch tasks and of tenants beyond their share.
 	lowLeadPercent = 60
 	// minShortBacklog waiters are a short backlog in any fleet, and so is one for each cell.

@@ -46,7 +46,7 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, 
 		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
 			return false
 		}
-		if _, isBlocked := p.checkHost(task, cell); isBlocked {
+		if _, isBlocked := p.checkHost(task, cell); isBlocked || p.mustAvoid(now, task, cell) {
 			return false
 		}
 		if plan := p.newCellPlan(now, cell); plan.makeRoom(task, start, rank, limit) && (best == nil || plan.isBetterThan(best)) {

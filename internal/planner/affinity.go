@@ -1,0 +1,62 @@
+package planner
+
+import (
+	"math/bits"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A cell with its limit over idleLoadDivisor free takes any task, since no better one has come.
+const idleLoadDivisor = 8
+
+// countRequest adds the load that a live task requests, multiplied by sign.
+func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
+	f.requestedLoad = f.requestedLoad.Plus(timeline.Load{Power: sign * spec.Power, Heat: sign * spec.Heat})
+	for _, name := range spec.Platforms {
+		power := sign * (spec.Power / int64(len(spec.Platforms)))
+		f.totalPinnedPower += power
+		if f.pinnedPowers[name] += power; f.pinnedPowers[name] == 0 {
+			delete(f.pinnedPowers, name)
+		}
+		if platform := f.platforms[name]; platform != nil {
+			platform.pinnedPower += power
+		}
+	}
+}
+
+// isMismatch reports whether a task that may run anywhere would take from cell what others need more.
+func (f *fleet) isMismatch(spec *ledgerpb.Spec, cell *cellEntry) bool {
+	return len(spec.Platforms)+len(spec.Cells) == 0 && (f.isInDemand(cell.platform) || f.isTooHot(spec, cell))
+}
+
+// isInDemand reports whether pinned tasks favor the platform, and by themselves fill it or load it more than all tasks load the fleet.
+func (f *fleet) isInDemand(platform *pool) bool {
+	return isRatioGreater(platform.pinnedPower, platform.power, max(f.totalPinnedPower, min(f.power, f.requestedLoad.Power)), f.power)
+}
+
+// isTooHot reports whether the job makes more heat for its power than the live tasks
+// do, and the cell can shed less than those make and than the fleet can.
+func (f *fleet) isTooHot(spec *ledgerpb.Spec, cell *cellEntry) bool {
+	mean := f.requestedLoad
+	return isRatioGreater(spec.Heat, spec.Power, mean.Heat, mean.Power) &&
+		isRatioGreater(mean.Heat, mean.Power, cell.countedHeat, cell.countedPower) && isRatioGreater(f.heat, f.power, cell.countedHeat, cell.countedPower)
+}
+
+// mustAvoid reports whether the task may not use a mismatched cell at all, because many others wait and it has nothing to lose.
+func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
+	if p.isBacklogShort() || task.StartedAt != 0 || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL ||
+		hasLostReservation(task) || !p.fleet.isMismatch(task.Spec, cell) {
+		return false
+	}
+	step := cell.Timeline.At(now)
+	return !timeline.Load{Power: step.Limit.Power / idleLoadDivisor, Heat: step.Limit.Heat / idleLoadDivisor}.FitsIn(step.Free())
+}
+
+// isRatioGreater reports whether a/b exceeds c/d. None may be negative.
+func isRatioGreater(a, b, c, d int64) bool {
+	leftHigh, leftLow := bits.Mul64(uint64(a), uint64(d))
+	rightHigh, rightLow := bits.Mul64(uint64(c), uint64(b))
+	return leftHigh > rightHigh || leftHigh == rightHigh && leftLow > rightLow
+}
