@@ -158,3 +158,6 @@ In `bench/tails -r 3000 -d 10 steady evacuation` on 8 cores, the p99 of decision
 The bound slowed one object of 1 GiB: through two hops it went at 256 to 359 MB/s instead of 423 to 451. The customer's states are that large, on
 cells with disks of their own, and there the rescue matters most. So only versions of up to 64 MiB are paced, and a large move still delays the
 syncs of a server that shares its disk.
+
+The final code (`ef3db4c`) alternated with the unpaced one while the disk was busier: 4.38, 4.04, 4.15 s against 4.11, 3.93, 3.44 s, with the
+probe's p99 at 33 to 38 ms against 100 to 130. Over both series, pacing makes this evacuation 5 to 10% slower.
