@@ -43,7 +43,7 @@ const (
 // its load. A silent server may be slow rather than gone, so its attempt stays
 // alive while another server gets the call too, and the first answer wins.
 //
-// Resending must not keep a slow cluster overloaded. Once the call, or the whole
+// Resending must not keep a slow cluster overloaded. While any call, or the whole
 // client, has had no answer for stallTimeout, an attempt needs either a credit,
 // which answers earn, or the turn of a trial.
 type unaryCall struct {
@@ -153,7 +153,7 @@ func (u *unaryCall) resendIfAdmitted(ctx context.Context) {
 	if isLeaderless {
 		u.client.refreshRoutes()
 	}
-	if !isLeaderless && !u.pool.isStalledSince(min(u.startedAt, u.pool.getLastAnswerTime())) || u.pool.admitTrial() {
+	if !isLeaderless && !u.pool.checkCongestion(u.startedAt) || u.pool.admitTrial() {
 		u.startAttempt(ctx)
 		return
 	}

@@ -125,6 +125,16 @@ func TestSlowAttemptStillWinsAfterTheCallWentToAnotherServer(t *testing.T) {
 	}
 }
 
+func TestAnswerEndsTheQuarantineOfALeader(t *testing.T) {
+	pool := connectTo(t, answerWith(nil), answerWith(nil)).pool
+	leader, follower := pool.endpoints[0], pool.endpoints[1]
+	pool.recordFailure(leader)
+	pool.recordAnswer(leader, nil)
+	if pool.recordAnswer(follower, metadata.MD{LeaderTrailer: {leader.address}}); pool.preferred.Load() != leader {
+		t.Errorf("preferred server = %s, expected the leader %s", pool.preferred.Load().address, leader.address)
+	}
+}
+
 func TestRetriesAvoidTheServerThatHoldsASilentAttempt(t *testing.T) {
 	silent, electing := &fakeServer{getTask: blockUntilCancelled}, &fakeServer{}
 	electing.getTask = func(context.Context) (*umbrav1.Task, error) {

@@ -48,7 +48,9 @@ type endpointPool struct {
 	endpoints []*endpoint
 	preferred atomic.Pointer[endpoint]
 	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
-	routes        atomic.Pointer[routeTable]
+	routes atomic.Pointer[routeTable]
+	// lastStallAt is the last time at which a call had to resend after stallTimeout.
+	lastStallAt   atomic.Int64
 	lastTrialAt   atomic.Int64
 	stalledCalls  *semaphore.Weighted
 	resendCredits chan struct{}
@@ -105,6 +107,14 @@ func (p *endpointPool) isStalledSince(startTime int64) bool {
 	return p.readClock()-startTime >= int64(stallTimeout)
 }
 
+// checkCongestion notes a resend of the call that began at startTime, and reports whether any recent one was of a stalled call.
+func (p *endpointPool) checkCongestion(startTime int64) bool {
+	if p.isStalledSince(startTime) {
+		p.lastStallAt.Store(p.readClock())
+	}
+	return !p.isStalledSince(p.lastStallAt.Load()) || p.isStalledSince(p.getLastAnswerTime())
+}
+
 func (p *endpointPool) getLastAnswerTime() (answeredAt int64) {
 	for _, server := range p.endpoints {
 		answeredAt = max(answeredAt, server.answeredAt.Load())
@@ -157,6 +167,8 @@ func (p *endpointPool) recordFailure(failed *endpoint) {
 func (p *endpointPool) recordAnswer(answering *endpoint, trailer metadata.MD) {
 	now := p.readClock()
 	answering.answeredAt.Store(now)
+	// A leader that was only slow must get its calls back, since forwarding them doubles their cost.
+	answering.failedAt.Store(0)
 	p.addResendCredits(creditsPerAnswer)
 	for _, server := range p.endpoints {
 		if slices.Contains(trailer[LeaderTrailer], server.address) && now-server.failedAt.Load() >= int64(quarantinePeriod) {

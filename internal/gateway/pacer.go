@@ -12,6 +12,8 @@ import (
 const (
 	callsPerRound      = 128
 	handshakesPerRound = 4
+	// A round that takes n times slowRound divides the next batch by n+1.
+	slowRound = 20 * time.Millisecond
 	// maxHandshakeWait ends the wait of a connection that its client has probably abandoned.
 	maxHandshakeWait = 4 * time.Second
 )
@@ -39,8 +41,11 @@ func newPacer(batchSize int) pacer {
 func (p pacer) waitForTurn(cancelled <-chan struct{}) bool {
 	select {
 	case admittedCount := <-p.admittedCounts:
-		if admittedCount = (admittedCount + 1) % p.batchSize; admittedCount == 0 {
+		if admittedCount++; admittedCount == p.batchSize {
+			startTime := time.Now()
 			runtime.Gosched()
+			nextBatchSize := max(1, p.batchSize/int(1+time.Since(startTime)/slowRound))
+			admittedCount = p.batchSize - nextBatchSize
 		}
 		p.admittedCounts <- admittedCount
 		return true
