@@ -186,6 +186,11 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 
 // serveAlarms starts the reservations that are due, and rejects the waiters that have expired.
 func (p *Planner) serveAlarms(now int64) {
+	// A leader that lacks CPU time ticks rarely, and must still reject tasks before their deadlines.
+	const latenessPerExtraTick, maxExtraTicks = 250, 8
+	if first, found := p.backlog.alarms.Min(); found && first.key < now {
+		p.effortLimit += tickEffort * min((now-first.key)/latenessPerExtraTick, maxExtraTicks)
+	}
 	for p.hasEffortLeft() {
 		item, found := p.backlog.alarms.Min()
 		if !found || item.key > now {

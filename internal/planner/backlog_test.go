@@ -111,6 +111,17 @@ func TestOpeningIsFilledInBoundedTicks(t *testing.T) {
 	expectEqual(t, "power", s.sumPower("task"), cellCount*1800)
 }
 
+func TestRareTicksStillRejectBeforeTheDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 200)
+	s.submitMany("task", 3000, 100, second, 10*second)
+	for deadline := s.now + 10*second; s.now < deadline; s.now += 400 {
+		s.planner.Tick(s.now)
+		s.collectChanges()
+	}
+	expectEqual(t, "waiting tasks", s.state.TaskCount(), 0)
+}
+
 func TestReservationMissedWithoutLeaderIsExtendedOrRejected(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.publish("p0-c0", 200, s.newStep(second, 2000))
