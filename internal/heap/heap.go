@@ -23,6 +23,8 @@ const (
 	maxHeadroomBytes   = 384 << 20
 	minHeadroomBytes   = 16 << 20
 	minGrowthPercent   = 50
+	// A server with few processors is a small one, and gets only this much of busyHeapBytes for each.
+	busyBytesPerProcessor = 192 << 20
 	// After a quiet time a collection also waits burstDuration, so that the burst that grew the heap, such as a cut, ends first.
 	burstDuration = 600 * time.Millisecond
 	// The runtime's own goal is this many times the headroom, as a backstop.
@@ -67,12 +69,23 @@ func paceCollections(ctx context.Context) {
 		if !wait.Sleep(ctx, tuneInterval) {
 			return
 		}
-		if allocatedBytes := readMetric(allocatedMetric); isCollectionDue(liveBytes, allocatedBytes-startBytes, time.Since(startTime)) {
+		if allocatedBytes := readMetric(allocatedMetric); isCollectionDue(liveBytes, allocatedBytes-startBytes, time.Since(startTime), runtime.GOMAXPROCS(0)) {
 			startTime, startBytes = time.Now(), allocatedBytes
-			runtime.GC()
+			collectGarbage(ctx)
 		} else if allocatedBytes-startBytes < computeHeadroom(liveBytes, minHeadroomBytes) && time.Since(startTime) > collectionInterval-burstDuration {
 			startTime = time.Now().Add(burstDuration - collectionInterval)
 		}
+	}
+}
+
+// collectGarbage returns once a collection has marked the heap. runtime.GC also sweeps it,
+// and yields after each span, which takes seconds when many goroutines are runnable.
+func collectGarbage(ctx context.Context) {
+	const cyclesMetric = "/gc/cycles/total:gc-cycles"
+	cycleCount := readMetric(cyclesMetric)
+	go runtime.GC()
+	for isLive := true; isLive && readMetric(cyclesMetric) == cycleCount; {
+		isLive = wait.Sleep(ctx, tuneInterval)
 	}
 }
 
@@ -81,9 +94,10 @@ func computeHeadroom(liveBytes, minimumBytes uint64) uint64 {
 }
 
 // isCollectionDue takes the bytes allocated, and the time elapsed, since the last collection started.
-func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration) bool {
+func isCollectionDue(liveBytes, allocatedBytes uint64, elapsed time.Duration, processorCount int) bool {
 	if elapsed < collectionInterval {
-		return allocatedBytes >= computeHeadroom(liveBytes, maxHeadroomBytes) && liveBytes+allocatedBytes >= busyHeapBytes
+		busyBytes := min(busyHeapBytes, uint64(processorCount)*busyBytesPerProcessor)
+		return allocatedBytes >= computeHeadroom(liveBytes, maxHeadroomBytes) && liveBytes+allocatedBytes >= busyBytes
 	}
 	return allocatedBytes >= computeHeadroom(liveBytes, minHeadroomBytes)
 }

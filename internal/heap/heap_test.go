@@ -22,8 +22,16 @@ func TestCollectionIsDueByGrowthAndTime(t *testing.T) {
 		"large heap, little growth": {8 << 30, 3 << 30, time.Hour, false},
 		"large heap, grown by half": {8 << 30, 4 << 30, time.Second, true},
 	} {
-		if actual := isCollectionDue(test.liveBytes, test.allocatedBytes, test.elapsed); actual != test.expected {
+		if actual := isCollectionDue(test.liveBytes, test.allocatedBytes, test.elapsed, 8); actual != test.expected {
 			t.Errorf("%s: isCollectionDue = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func TestSmallServerCollectsABurstSooner(t *testing.T) {
+	for processorCount, expected := range map[int]bool{1: true, 8: false} {
+		if actual := isCollectionDue(100<<20, maxHeadroomBytes, time.Second, processorCount); actual != expected {
+			t.Errorf("processorCount=%d: isCollectionDue = %t, expected %t", processorCount, actual, expected)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sync/errgroup"
@@ -72,15 +71,6 @@ func (r *reservation) prefaultPages(startOffset, endOffset uint64) {
 		})
 	}
 	_ = threads.Wait()
-}
-
-// touchPage adds 0 to a word that may be free or in use. MADV_POPULATE_WRITE would hold a lock that the
-// runtime's mmap waits for. The collector must not find the pointer, so it lives across no call.
-//
-//go:nocheckptr
-//go:noinline
-func touchPage(address uintptr) {
-	atomic.AddUint32((*uint32)(unsafe.Add(nil, address)), 0)
 }
 
 // adviseBlocks asks for huge pages in the lowest blocks, which the runtime uses first, and

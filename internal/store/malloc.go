@@ -1,4 +1,4 @@
-package heap
+package store
 
 // In a build with cgo, Pebble takes its cached blocks from malloc. glibc gives each thread
 // an arena, up to eight a core, and an arena keeps most of what is freed in it. Goroutines
