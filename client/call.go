@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/workers"
 )
 
 const (
@@ -181,10 +182,10 @@ func (u *unaryCall) startAttempt(ctx context.Context) {
 	}
 	u.awaited, u.busyServers = started.server, append(u.busyServers, started.server)
 	u.timer.Reset(u.silenceTimeout)
-	go func() {
+	workers.Go(func() {
 		started.err = started.server.connection.Invoke(ctx, u.method, u.request, started.response, options...)
 		u.finished <- started
-	}()
+	})
 }
 
 func isOutputOption(option grpc.CallOption) bool {

@@ -17,6 +17,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/load"
+	"github.com/kobalt-orbital/umbra/internal/workers"
 )
 
 // Protocol is how requests are submitted.
@@ -88,10 +89,10 @@ func (r *run) openProtocol(ctx context.Context, connection *client.Client, index
 	}
 	return func(submissions []submission, recorder *load.Recorder) {
 		for _, submitted := range submissions {
-			go func() {
+			workers.Go(func() {
 				response, err := submit(submitted.message)
 				recorder.RecordAnswers(r.makeAnswer(submitted, response.GetTask(), err))
-			}()
+			})
 		}
 	}, nil
 }
