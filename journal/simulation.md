@@ -83,4 +83,13 @@ Against the first version of slot moves, 7 of 2,000 seeds ended with a request I
 was not imported when the new home was its owner, and that home then forwarded the retry to a shard with a pointer back. The same fault had been found by
 reading, and was fixed minutes earlier. With the fix, those seeds pass. The quick set of 200 had not met it.
 
-Overload was left out: the planner takes no virtual time, so only the bounds of its queues would be tested, which the shard's own tests do.
+## Overload, forced recovery and oscillation
+
+Overload was first left out, because the planner takes no virtual time. A fault now gives each step of a leader's loop 20 or 150 ms, and floods its queue with 20,000 commands.
+Forced recovery got a workload of its own on the log alone: the ledger's part makes every counter jump, and the checker and the store's model index by those counters. Neither found a fault.
+
+The simulation had missed a violation of P2 that the audit then saw on real machines: a re-elected leader committed limits that it had withheld in its earlier term. The checker compared reservations
+with the true limit only after 5 s without a change, and limits rarely fell twice on one cell. It now compares every committed limit with its publication, and a fault oscillates a limit while the leader
+changes. Before the fix, that failed 2 of the 200 quick seeds.
+
+Checks of safety and of eventual liveness also cannot see a system that is needlessly unavailable during a fault. Measuring the share of time with a leader found the [livelock on slow disks](starvation.md#slow-disks).
