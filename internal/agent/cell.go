@@ -107,7 +107,7 @@ func (c *cell) advance(now int64) {
 	if c.session != nil {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
-	c.core.SetRecentBytes(c.meter.addBytes(now, 0))
+	c.core.SetRecentBytes(c.transport.CountAwaitedBytes() + c.meter.addBytes(now, 0))
 	c.core.Advance(now)
 	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {
 		c.agent.timers.schedule(c, wakeAt)

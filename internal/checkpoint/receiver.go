@@ -208,15 +208,22 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 	group, ctx := errgroup.WithContext(ctx)
 	// One more batch is being read, and one more is waiting to enter.
 	requested := make(chan []chunk, requestWindow-2)
+	var awaitedBytes atomic.Int64
+	addAwaitedBytes := func(byteCount int64) {
+		awaitedBytes.Add(byteCount)
+		r.awaitedBytes.Add(byteCount)
+	}
+	defer func() { addAwaitedBytes(-awaitedBytes.Load()) }()
 	group.Go(func() error {
 		defer close(requested)
-		return r.requestBatches(ctx, s, queue, requested)
+		return r.requestBatches(ctx, s, queue, requested, addAwaitedBytes)
 	})
 	group.Go(func() error {
 		for batch := range requested {
 			if err := r.readBatch(ctx, s, batch, store); err != nil {
 				return err
 			}
+			addAwaitedBytes(-sumChunkSizes(batch))
 		}
 		return nil
 	})
@@ -228,7 +235,7 @@ func chooseBatchSize(limiter *Limiter) int {
 	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minBatchBytes), maxFrameBytes))
 }
 
-func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk) error {
+func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk, onRequest func(byteCount int64)) error {
 	limiter := r.config.ReceiveLimiter
 	for {
 		batch := queue.takeBatch(chooseBatchSize(limiter))
@@ -238,6 +245,7 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 		if err := limiter.waitWithRank(ctx, r.rank, countWireBytes(int(sumChunkSizes(batch)))); err != nil {
 			return err
 		}
+		onRequest(sumChunkSizes(batch))
 		digests := make([]byte, 0, len(batch)*digestSize)
 		for _, c := range batch {
 			digests = append(digests, c.digest[:]...)

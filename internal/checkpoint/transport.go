@@ -76,11 +76,15 @@ type TransportConfig struct {
 // Transport sends and receives the versions of one store. It is safe for
 // concurrent use, and holds nothing between calls.
 type Transport struct {
-	config     TransportConfig
-	lastTicket atomic.Uint64
+	config       TransportConfig
+	lastTicket   atomic.Uint64
+	awaitedBytes atomic.Int64
 	// pendingJoins maps a joinKey to the channel that awaits the stream.
 	pendingJoins sync.Map
 }
+
+// CountAwaitedBytes returns the bytes that have been requested from peers and not yet read. No limiter can stop them.
+func (t *Transport) CountAwaitedBytes() int64 { return t.awaitedBytes.Load() }
 
 // NewTransport returns a Transport.
 func NewTransport(config TransportConfig) *Transport {

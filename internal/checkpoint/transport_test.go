@@ -360,3 +360,26 @@ func TestPartsAddUpToTheVersionAndAreSentOnce(t *testing.T) {
 		t.Errorf("segments received = %v, expected %v; first version = %+v, error = %v", receivedBytes, expected, part, err)
 	}
 }
+
+func TestRequestedBytesAreAwaitedUntilTheyArriveOrTheTransferFails(t *testing.T) {
+	for _, isBroken := range []bool{false, true} {
+		var target *testCell
+		var awaitedBytes atomic.Int64
+		target = startCell(t, "target", injectAfter(1<<20, func(conn net.Conn, _ []byte) {
+			if awaitedBytes.CompareAndSwap(0, target.CountAwaitedBytes()); isBroken {
+				conn.Close()
+			}
+		}))
+		source := startCell(t, "source", nil)
+		snapshot := captureState(t, source.store, createSource(t, 4<<20), 1)
+
+		if receipt := replicate(t, source, snapshot.Version, target)[0]; (receipt.Err != nil) != isBroken || awaitedBytes.Load() == 0 {
+			t.Errorf("isBroken=%v: error = %v, and %d bytes were awaited in the transfer, expected some", isBroken, receipt.Err, awaitedBytes.Load())
+		}
+		for deadline := time.Now().Add(time.Minute); target.CountAwaitedBytes() != 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("isBroken=%v: %d bytes are awaited after the transfer, expected 0", isBroken, target.CountAwaitedBytes())
+			}
+		}
+	}
+}

@@ -170,8 +170,9 @@ func (t transfer) stagePart(s *stream, upload *pb.Upload, file *os.File) (int64,
 		if err := s.writeFrame(frameData, binary.AppendUvarint(nil, uint64(credit))); err != nil {
 			return size, err
 		}
+		t.awaitedBytes.Add(int64(credit))
 		data, err := s.expectFrame(s.ctx, frameData)
-		if err != nil {
+		if t.awaitedBytes.Add(-int64(credit)); err != nil {
 			return size, err
 		}
 		if len(data) != credit {

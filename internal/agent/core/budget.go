@@ -61,7 +61,7 @@ type budget struct {
 // SetReading sets the sensed limits.
 func (c *Cell) SetReading(reading Reading) { c.budget.reading = reading }
 
-// SetRecentBytes sets the bytes that the cell has received in the last HeatDecayTime.
+// SetRecentBytes sets the bytes that the cell has received in the last HeatDecayTime, or has requested and awaits.
 func (c *Cell) SetRecentBytes(byteCount int64) { c.budget.recentBytes = byteCount }
 
 // updateDemand sets what the job's profile grants now, and wakes the job when that changes.
