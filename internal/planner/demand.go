@@ -40,6 +40,9 @@ const (
 	largeRampLookahead = 20_000
 )
 
+// A job with yieldingSlackFactor times its run time as slack uses minRampLookahead. A lower factor costs more decisions.
+const yieldingSlackFactor = 3
+
 // moveAllowanceFactor times the wire time of its state lets a move wait for others on the backplane.
 const moveAllowanceFactor = 4
 
@@ -176,7 +179,7 @@ func computeHeadroom(now int64, demand *timeline.Demand, cell *cellEntry, isLarg
 	lookahead, runTime := int64(rampLookahead), demand.Work/demand.Load.Power
 	if isLargeInstance {
 		lookahead = largeRampLookahead
-	} else if demand.End-now > 2*runTime {
+	} else if demand.End-now-runTime > yieldingSlackFactor*runTime {
 		lookahead = minRampLookahead
 	}
 	return cell.cut.predictFall(now, min(lookahead, demand.Start-now+runTime+minRampInterval))
