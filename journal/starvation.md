@@ -29,19 +29,21 @@ The test for metastability is a trigger that ends. The servers share one core wi
 | Change, each added to those above | Answers a second after the trigger | Limits acknowledged after the trigger | Goodput |
 | --- | --- | --- | --- |
 | None | 7 and 12 | None, and one | 0.488 and 0.541 |
-| A pacer, credits for resends, longer timeouts in agents | 140 and 160 | Mostly in 2 to 6 s; none for 35 s in one run | 0.649 and 0.652 |
-| A slow round shrinks the pacer's next batch | 170 and 200 | Mostly in 1 to 3 s; none for 15 s in one run | 0.640 and 0.656 |
+| A pacer, credits for resends, longer timeouts in agents | 130 and 160 | Mostly in 2 to 6 s; none for 35 s in one run | 0.649 and 0.652 |
+| A slow round shrinks the pacer's next batch | 170 and 190 | Mostly in 1 to 3 s; none for 15 s in one run | 0.640 and 0.656 |
 | Every resend needs a credit during a backlog, and a client returns to a leader that answers | 330 and 230 | Mostly in 1 to 2 s, and in every 5 s | 0.726 and 0.617 |
+| Late alarms get more of a tick | 380 and 300 | The same | 0.735 and 0.618 |
 
 - **The pacer** sends every 128th call and every fourth handshake to the end of the run queue, and holds the others behind it. It needs no estimate of capacity, and an idle server hardly notices it.
 - **Credits** allow a client two resends for each answer, and 20 trials a second. A fixed retry budget would either slow a failover at a high rate or permit a storm at a low one.
 - With 8 busy loops, credits alone left a gap of 39 s, the pacer alone 8.5 s, and both 5.5 s. Credits shortened the recovery: with the pacer alone the backlog had not drained 15 s after the end.
+- **Alarms** had one tick of each turn. Once more submissions got through, rejections fell behind them, and up to 886 tasks stood past their deadline. None did in the last row's runs.
 - **Agents' timeouts** first grew after any timeout. A review showed that with two silent servers of five, a cell could then be fenced before it found the leader. They now grow only for a leader that a peer has just named.
-  In its first form, the change let 30 to 50 sessions return in some 5 s periods, where at most 2 had.
+  In its first form, the change let 30 to 50 sessions return in some 5 s periods, where at most 18 had.
 
 ## What remains
 
-The servers still do less than their CPU time would allow. Sessions return at about a dozen a second, and a cell without one gets no work. Calls that followers forward bypass the leader's pacer.
+The 8 s of the trigger still made limits late in every run, which the checker reports under P2. The servers also still do less than their CPU time would allow. Sessions return at about a dozen a second, and a cell without one gets no work. Calls that followers forward bypass the leader's pacer.
 With 200 busy loops on the whole host, where agents and clients starve too, the second row's code still had a gap of 17 s and a goodput of 0.691. In every run with the pacer and credits, latency was normal within about 20 s of the end.
 We do not know whether the two original collapses were this one, since their histories are gone.
 
