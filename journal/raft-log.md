@@ -35,6 +35,25 @@ alternating runs, microseconds for one synced append:
 | 4 KiB | 519, 439, 410 | 188, 183, 205 |
 | 256 KiB (never filled) | 752, 598, 742 | 742, 728, 774 |
 
+## Recycling after all
+
+At 80,000 tasks a second, a trace showed each deletion of a segment taking 13 to 35 ms, and a sync beside it stalling for 13 to 23.
+Most frames were also small enough to get zeros, which doubles the bytes written. A script imitated three replicas on one disk,
+each appending 80 kB every 2 ms. It ran twice on each of four idle machines; ms for one synced append:
+
+| Obsolete segments are | p50 | p99 | p99.9 |
+| --- | --- | --- | --- |
+| Deleted | 0.38 to 0.70 | 3.8 to 7.0 | 11 to 28 |
+| Renamed and overwritten | 0.29 to 0.37 | 0.6 to 1.1 | 0.9 to 2.7 |
+
+On a fifth, contended machine the p99 fell only from 5.8 to 4.0 ms, and on a busy one we saw no clear gain and at first dropped the idea. End to
+end the gain is within the noise of that busy machine. At 60,000 a second, alternating, the p50 was 6.6, 5.6 and 6.1 ms before and 4.8, 8.5 and 4.7
+after; the p99 was 26, 23 and 17 before and 17, 29 and 17 after.
+
+The old records were a real hazard. A record's checksum did not cover its position, so a torn write could have put a new frame header before an
+old record of the same length. A tenant could also have planted frame headers for a future segment. Every checksum now starts from a random
+salt in the segment's header.
+
 ## Torn tail or corruption
 
 One write is one frame, and is synced before the next begins. So an invalid frame is a torn write only

@@ -12,7 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const segmentSuffix = ".wal"
+const (
+	segmentSuffix = ".wal"
+	spareSuffix   = ".spare"
+)
 
 // Visitor receives a stored record. The payload is valid only during the call.
 type Visitor func(recordType uint8, payload []byte, location Location) error
@@ -27,7 +30,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int64, visit Visitor) (*Log,
 	if err := CreateDirectory(fs, directory); err != nil {
 		return nil, err
 	}
-	l := &Log{fs: fs, directory: directory, segmentBytes: segmentBytes, firstSegment: 1}
+	l := &Log{fs: fs, directory: directory, segmentBytes: segmentBytes, firstSegment: 1, sparePaths: make(chan string, maxSpareSegments)}
 	if err := l.findSegments(); err != nil {
 		return nil, err
 	}
@@ -43,6 +46,7 @@ func Open(fs vfs.FS, directory string, segmentBytes int64, visit Visitor) (*Log,
 	return l, l.syncLastSegment()
 }
 
+// findSegments also deletes the spare files of an earlier process.
 func (l *Log) findSegments() error {
 	names, err := l.fs.List(l.directory)
 	if err != nil {
@@ -50,6 +54,11 @@ func (l *Log) findSegments() error {
 	}
 	var sequences []uint64
 	for _, name := range names {
+		if strings.HasSuffix(name, spareSuffix) {
+			if err := l.fs.RemoveAll(l.fs.PathJoin(l.directory, name)); err != nil {
+				return err
+			}
+		}
 		stem, isSegment := strings.CutSuffix(name, segmentSuffix)
 		if sequence, err := strconv.ParseUint(stem, 16, 63); isSegment && err == nil && sequence > 0 {
 			sequences = append(sequences, sequence)
@@ -73,11 +82,11 @@ const unknownLength = math.MaxInt64
 func (l *Log) readLengths() ([]int64, error) {
 	var lengths []int64
 	for sequence := l.firstSegment; sequence <= l.lastSegment; sequence++ {
-		header, err := l.readSegment(sequence, segmentHeaderBytes)
+		encoded, err := l.readSegment(sequence, segmentHeaderBytes)
 		if err != nil {
 			return nil, err
 		}
-		previousLength, headerErr := decodeSegmentHeader(header, sequence)
+		header, headerErr := decodeSegmentHeader(encoded, sequence)
 		if errors.Is(headerErr, ErrCorrupt) && sequence == l.lastSegment {
 			segment, err := l.readSegment(sequence, unknownLength)
 			if err != nil {
@@ -92,7 +101,7 @@ func (l *Log) readLengths() ([]int64, error) {
 			return nil, headerErr
 		}
 		if len(lengths) > 0 {
-			lengths[len(lengths)-1] = previousLength
+			lengths[len(lengths)-1] = header.previousLength
 		}
 		lengths = append(lengths, unknownLength)
 	}
@@ -119,9 +128,13 @@ func (l *Log) replaySegment(sequence uint64, length int64, visit Visitor) error 
 	if err != nil {
 		return err
 	}
+	header, err := decodeSegmentHeader(segment, sequence)
+	if err != nil {
+		return err
+	}
 	offset := segmentHeaderBytes
 	for {
-		locations, end, ok := decodeFrame(segment, sequence, offset)
+		locations, end, ok := header.decodeFrame(segment, offset)
 		if !ok {
 			break
 		}
@@ -133,7 +146,7 @@ func (l *Log) replaySegment(sequence uint64, length int64, visit Visitor) error 
 		offset = end
 	}
 	l.length = int64(offset)
-	isTornTail := length == unknownLength && !hasFrameFrom(segment, sequence, offset+1)
+	isTornTail := length == unknownLength && !header.hasFrameFrom(segment, offset+1)
 	if l.length != length && !isTornTail {
 		return fmt.Errorf("segment %d has an invalid frame at offset %d: %w", sequence, offset, ErrCorrupt)
 	}

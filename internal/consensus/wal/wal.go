@@ -4,13 +4,15 @@
 // crash can damage only the last frame of the last segment. Open discards such a
 // torn frame. Damage anywhere else is reported as [ErrCorrupt].
 //
-// Nothing is ever overwritten except zeros. After a restart or a failed write the
+// Only zeros and obsolete segments are ever overwritten. After a restart or a failed write the
 // log continues in a new segment, whose header says where the previous one ends.
 package wal
 
 import (
 	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -32,6 +34,10 @@ const (
 	zeroWriteBytes  = 64 << 10
 	largeFrameBytes = 128 << 10
 )
+
+// maxSpareSegments obsolete segments are kept for reuse, which needs no zeros.
+// Deleting a large file would also stall the syncs on its file system.
+const maxSpareSegments = 4
 
 var zeros [zeroWriteBytes]byte
 
@@ -58,11 +64,13 @@ type Log struct {
 	segmentBytes int64
 
 	firstSegment uint64
-	lastSegment  uint64   // firstSegment-1 if there is none
-	file         vfs.File // nil if the next Append must start a segment
-	length       int64    // valid bytes in lastSegment
-	fileLength   int64    // length and the zeros after it
+	lastSegment  uint64        // firstSegment-1 if there is none
+	file         vfs.File      // nil if the next Append must start a segment
+	length       int64         // valid bytes in lastSegment
+	fileLength   int64         // length and the zeros after it
+	header       segmentHeader // of file
 	buffer       []byte
+	sparePaths   chan string
 }
 
 // Append writes records atomically and durably. It may be retried after an error.
@@ -72,7 +80,7 @@ func (l *Log) Append(records []Record) ([]Location, error) {
 			return nil, fmt.Errorf("start segment %d in %s: %w", l.lastSegment+1, l.directory, err)
 		}
 	}
-	frame, locations, err := encodeFrame(l.buffer, l.lastSegment, l.length, records)
+	frame, locations, err := l.header.encodeFrame(l.buffer, l.length, records)
 	if err != nil {
 		return nil, err
 	}
@@ -102,19 +110,38 @@ func (l *Log) startSegment() error {
 	if err := l.Close(); err != nil {
 		return err
 	}
-	sequence := l.lastSegment + 1
-	file, err := l.fs.Create(l.getPath(sequence), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err = writeAndSync(file, encodeSegmentHeader(sequence, l.length), 0); err == nil {
+	header := segmentHeader{sequence: l.lastSegment + 1, previousLength: l.length, salt: rand.Uint32()}
+	file, fileLength, err := l.createSegment(header)
+	if err == nil {
 		err = SyncDirectory(l.fs, l.directory)
 	}
-	if err != nil {
-		return errors.Join(err, file.Close())
+	if l.file = file; err != nil {
+		return errors.Join(err, l.Close())
 	}
-	l.file, l.lastSegment, l.length, l.fileLength = file, sequence, segmentHeaderBytes, segmentHeaderBytes
+	l.header, l.lastSegment, l.length, l.fileLength = header, header.sequence, segmentHeaderBytes, fileLength
 	return nil
+}
+
+// createSegment reuses a spare file if there is one, which gets its name only once
+// its header is durable. The caller must close a file that comes with an error.
+func (l *Log) createSegment(header segmentHeader) (_ vfs.File, fileLength int64, _ error) {
+	if len(l.sparePaths) == 0 {
+		file, err := l.fs.Create(l.getPath(header.sequence), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return nil, 0, err
+		}
+		return file, segmentHeaderBytes, writeAndSync(file, header.encode(), 0)
+	}
+	sparePath := <-l.sparePaths
+	file, err := l.fs.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := file.Stat()
+	if err := errors.Join(err, writeAndSync(file, header.encode(), 0)); err != nil {
+		return file, 0, errors.Join(err, l.fs.RemoveAll(sparePath))
+	}
+	return file, info.Size(), l.fs.Rename(sparePath, l.getPath(header.sequence))
 }
 
 func writeAndSync(file vfs.File, data []byte, offset int64) error {
@@ -127,14 +154,18 @@ func writeAndSync(file vfs.File, data []byte, offset int64) error {
 // RemoveSegmentsBefore deletes the segments below sequence, which is that of a stored record.
 func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
 	for l.firstSegment < sequence {
-		if err := l.fs.RemoveAll(l.getPath(l.firstSegment)); err != nil {
+		path := l.getPath(l.firstSegment)
+		isSpare := len(l.sparePaths) < maxSpareSegments && l.fs.Rename(path, path+spareSuffix) == nil
+		if err := l.fs.RemoveAll(path); err != nil {
 			return err
 		}
 		// One sync for each file, so that a crash leaves no gap in the sequence.
 		if err := SyncDirectory(l.fs, l.directory); err != nil {
 			return err
 		}
-		l.firstSegment++
+		if l.firstSegment++; isSpare {
+			l.sparePaths <- path + spareSuffix
+		}
 	}
 	return nil
 }
@@ -148,6 +179,14 @@ func (l *Log) ReadRecords(locations []Location, visit Visitor) error {
 		return err
 	}
 	defer file.Close()
+	var encoded [segmentHeaderBytes]byte
+	if _, err := io.ReadFull(file, encoded[:]); err != nil {
+		return err
+	}
+	header, err := decodeSegmentHeader(encoded[:], first.Segment)
+	if err != nil {
+		return err
+	}
 	buffer, byteCount := readBuffers.Get().(*[]byte), int(last.Offset-first.Offset)+last.Length
 	defer readBuffers.Put(buffer)
 	*buffer = slices.Grow(*buffer, byteCount)
@@ -157,7 +196,7 @@ func (l *Log) ReadRecords(locations []Location, visit Visitor) error {
 	}
 	for _, location := range locations {
 		record := data[location.Offset-first.Offset:][:location.Length]
-		if length, ok := verifyRecord(record); !ok || length != len(record) {
+		if length, ok := header.verifyRecord(record); !ok || length != len(record) {
 			return fmt.Errorf("record %+v fails its checksum: %w", location, ErrCorrupt)
 		}
 		if err := visit.visitRecord(record, location); err != nil {

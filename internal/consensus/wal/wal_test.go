@@ -79,6 +79,54 @@ func TestPowerLossKeepsAcknowledgedFramesWhole(t *testing.T) {
 	}
 }
 
+func TestPowerLossDuringReuseKeepsTheLastFrames(t *testing.T) {
+	for seed := range uint64(300) {
+		w := world.New(seed, nil)
+		disk := world.NewDisk(w)
+		var written []string
+		for range 8 {
+			log, values, err := openLog(disk)
+			if len(written) > 0 && !slices.Contains(values, written[len(written)-1]) {
+				written = written[:len(written)-1] // The interrupted append may be missing.
+			}
+			if err != nil || len(values) < min(1, len(written)) || !slices.Equal(values, written[max(0, len(written)-len(values)):]) {
+				t.Fatalf("seed %d: Open = %q, %v; expected a suffix of %q", seed, values, err, written)
+			}
+			for disk.FailAfter(w.Random.IntN(100)); err == nil; {
+				written = append(written, fmt.Sprintf("%020d", len(written)))
+				if _, err = appendValues(log, written[len(written)-1]); err == nil {
+					_ = log.RemoveSegmentsBefore(log.lastSegment) // After a failure, the next append fails too.
+				}
+			}
+			if w.DrawPercent(70) {
+				disk.LosePower()
+			}
+			disk.Restart()
+		}
+	}
+}
+
+// TestTornFrameOverAnObsoleteOneIsDiscarded keeps only a frame's header, before an old record of the same length.
+func TestTornFrameOverAnObsoleteOneIsDiscarded(t *testing.T) {
+	fs := vfs.NewMem()
+	log, _, _ := writeLog(t, fs, 10)
+	obsolete, err := log.readSegment(1, unknownLength)
+	err = errors.Join(err, log.RemoveSegmentsBefore(2), log.Close())
+	locations, appendErr := appendValues(log, "value-x")
+	if err := errors.Join(err, appendErr); err != nil || len(log.sparePaths) > 0 {
+		t.Fatalf("error = %v with %d spare files, expected neither", err, len(log.sparePaths))
+	}
+	segment, err := fs.UnsafeGetFileDataBuffer(log.getPath(log.lastSegment))
+	if err != nil || !strings.Contains(string(segment), "value-1") {
+		t.Fatalf("the last segment is %q, error %v; expected it to reuse the first", segment, err)
+	}
+	copy(segment[locations[0].Offset:], obsolete[locations[0].Offset:])
+
+	if _, values, err := openLog(fs); err != nil || values[len(values)-1] != "value-9" {
+		t.Errorf("Open = %q, %v; expected value-9 last", values, err)
+	}
+}
+
 func TestFlippedBitIsCorruptionExceptInLastFrame(t *testing.T) {
 	fs := vfs.NewMem()
 	log, expected, locations := writeLog(t, fs, 20)
