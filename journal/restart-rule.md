@@ -38,7 +38,7 @@ rival of that term. It is one comparison, and stays.
   does reset it, but the smaller quorum in between can commit an entry wrongly, and a joint change keeps the
   old progress. Replacing the member under a new identifier costs three membership changes. So the follower
   compares its log with the match index in the leader's pong and, if it lacks that entry, raises its term.
-  A wiped disk thus costs one election; an ordinary restart costs none.
+  A wiped disk thus costs one election; an ordinary restart costs none. (Later, only a rollback did: see [tails.md](tails.md#on-separate-machines).)
 - A heartbeat's commit index is trusted blindly: beyond the log it panics, and within a divergent log it
   would commit the wrong entries. The host lowers it to what this incarnation knows to match.
 - Identifiers are hashes of server names. Raft forbids reusing one because its new owner forgets the old

@@ -59,3 +59,58 @@ not measured again, so a p99 of 50 ms is shown for neither it nor the snapshot.
 A store of 3.1 GiB of random rows was streamed to another in one process, without load: 17 s to stage, 17 ms to
 install, identical content, and 434 MiB resident at the peak for both stores together. A store of that size has not
 been sent under load.
+
+## On separate machines
+
+One 8-core machine cannot run this load, so the same phases ran on five: three servers, the fleet and the load. A build that logged every
+slow step, write, read and collection, with its time, gave the causes. The machines' stolen time varies from 0 to 60%, so
+single runs compare poorly. p99 in ms at 20,000 requests a second with 500,000 waiting tasks, one run each:
+
+| Code | Steady | Catch-up | Snapshot | Evacuation |
+| --- | --- | --- | --- | --- |
+| f248feb, with 20% of the load's CPU time stolen | 69 | 150 | 711 | 16 |
+| No election for a wiped follower | 35 | 112 | 95 | 20 |
+| Also read-back outside the mutex, prefaulting, and a faster loop and store | 17 | 17 | 24 | |
+
+An evacuation costs nothing once the agents have their own machine. On a shared one it took four cores and the disk's queue.
+
+**The election.** [restart-rule.md](restart-rule.md) concluded that a wiped disk must cost one, because Raft never lowers a match index. It
+need not: a snapshot at or after that index makes it true again. The leader now makes Raft ask for one when a pong shows an empty log.
+A snapshot that ends too early falls back on the new term. So does a rollback, for which a snapshot would cost more than an election.
+The model already allowed a catch-up within the term.
+
+**The read-back** of 1 MiB held the group's mutex for 8 to 15 ms, in every other tick. It allocated 2 MiB each time, and the slow reads ended with the next
+collection, so we took them for first touches of huge pages. Raft now gets placeholders of the right size, and the link's goroutine copies the stored records into its
+buffer without decoding them. We preferred that to an asynchronous read, which would still hold 64 MiB in flight in the heap. The simulation
+gets loaded messages, so it needed no new kind of disk work.
+
+**Collections** start every remaining spike. An idle mark worker neither steals goroutines nor runs timers, and a trace showed the p99 wait of a runnable goroutine
+rising from 0.2 to 1.4 ms. A timer descriptor that sent one worker through the scheduler every 100 µs, on alternate collections, left the median
+of a collection's worst latency at 44 to 47 ms either way. It was dropped. [shard-speed.md](shard-speed.md) has the prefaulting that helped.
+
+That pacing let an overloaded server on one thread peak at 1,571 to 1,854 MiB. We blamed the larger heap goal and scaled it with the
+processors, which gave 1,196 to 1,839. The cause was `runtime.GC`, which also sweeps and yields after each span, so the pacer was absent for seconds. It now waits
+only for the mark: 955 to 1,099 MiB.
+
+## A large snapshot
+
+Reading the code for this test found a livelock. The leader kept at most 2 GiB of log for a follower. If a transfer outlasted that, the follower needed another
+snapshot, and so on forever. The limit now grows by the bytes sent, so any transfer that is faster than the log finishes, and a stalled one holds no more disk. The
+entries of the preceding outage no longer count. `TestLargeSnapshotIsNotRepeated` fails without the change.
+
+## Soaks
+
+`umbra bench --platforms 40 --rate 6000 --duration 30m --retention 30s --checked-rate 0` with default settings, on one 8-core machine; MiB, sampled every 30 s.
+
+| Code | Leader's memory, minutes 2 to 5 | Minutes 25 to 30 | A server's disk, from minute 4 |
+| --- | --- | --- | --- |
+| f248feb | 414 to 440 | 460 to 483 | Rose from 463 to 961 at minute 20, fell to 491, and rose again |
+| 91c623d | 407 to 446 | 403 to 452 | 381 to 480, and up to 749 during a compaction |
+
+**Disk.** After 14 minutes the lowest levels held 584 MB of the feed, nearly all that had been written. Its range tombstones had not reached
+them. A unit-sized reproduction with random data did not show this, whichever way the feed was deleted. The feed is now excised once its floor is durable.
+That first version cancelled every compaction of level 0 at a high rate, which the soak's rate did not show; an excise now waits for one.
+
+**Memory.** The Go heap did not grow. `pmap` showed glibc's arenas, which hold Pebble's cached blocks: a follower had four above 2 MiB after two minutes, with 18 MiB,
+and eleven after 26, with 73 MiB. There can be eight for each core. The process now has one. The second row also includes a redesign of the store, and a
+10-minute run with only this change was too short to show its own gain (about 355 against 365 MiB).
