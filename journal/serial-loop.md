@@ -25,6 +25,10 @@ moves to another goroutine with a gain only if the loop never reads its result.
 | The group's clock read without its mutex | Share of the loop's wall time spent on that mutex, in execution traces | 6.6% | 2.0% |
 | Batches decoded into arenas; recently finished tasks held encoded | `BenchmarkCore`, follower, µs | 10.0, 10.4 | 8.1, 8.3 |
 
+In all, with the planner's changes between them, three simultaneous runs of each commit gave the leader 13.4, 13.6 and
+13.8 µs at `f248feb`, and 9.9, 10.1 and 10.3 at `28af3c5`. A follower went from 9.0–9.1 to 7.7–7.9. The later benchmark
+prepares its commands outside the timed part, as a server now does. The aim was 7 µs, and it was missed.
+
 No CPU profile showed the mutex. The shared strings cost 21,000 generated lines for about 2%.
 
 An arena block lives as long as any record in it. A ledger of up to 65,536 tasks keeps its records decoded, so it gets none from arenas.
@@ -45,6 +49,9 @@ One run of 60 s at 90,000 a second switched the second rule every 4 s:
 | --- | --- | --- | --- |
 | Reports first | 23% | 10.9% | 4.9% |
 | Reports yield | 7.4% | 5.4% | 3.2% |
+
+Two later runs of 60 s at 75,000 a second had a p99 of 235 and 972 ms, while other work used the same machine and disk, and in
+the first the host took up to 13% of the CPU time. Neither rule helps when the loop is slow for seconds.
 
 ## Tried and removed
 
