@@ -143,7 +143,9 @@ func newCellLister(cellCount int, callCount *atomic.Int64) dashboard.ListCellsFu
 				Name: fmt.Sprintf("p%d-c%d", i/16, i%16), Platform: fmt.Sprint("p", i/16), State: umbrav1.CellState_CELL_STATE_READY, InEclipse: i/16%3 == 0,
 				PowerLimitWatts: 2000, ReservedPowerWatts: float64(200 + i*7919%1800), HeatLimitWatts: 1900, ReservedHeatWatts: float64(200 + i*104729%1700), JobCount: 60,
 			}
-			if i%1000 == 999 {
+			if i == 999 {
+				cell.SensorLost, cell.MissingCopyCount = true, 3
+			} else if i%1000 == 999 {
 				cell.State = umbrav1.CellState_CELL_STATE_LOST
 			}
 			response.Cells = append(response.Cells, cell)
@@ -174,6 +176,7 @@ func TestDashboardOf64000Cells(t *testing.T) {
 		drawMilliseconds: performance.getEntriesByName("draw-map")[0].duration,
 		summaryBytes: performance.getEntriesByType("resource").find((entry) => entry.name.endsWith("fleet.json")).encodedBodySize})`))
 	page.waitForText("#lists", "first 8 of 64")
+	page.waitForText("#lists", "no sensor, copies to receive: 3")
 	if count := evaluate[int](page, "document.querySelectorAll('*').length"); count > 500 {
 		t.Errorf("the page has %d elements, expected a number that does not grow with the fleet", count)
 	}

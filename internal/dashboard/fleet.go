@@ -103,7 +103,7 @@ type fleetSummary struct {
 
 func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 	summary := fleetSummary{Time: time.Now(), Rows: [][]any{}, Columns: []string{
-		"name", "platform", "state", "inEclipse", "safetyAlarm", "telemetryStale",
+		"name", "platform", "state", "inEclipse", "safetyAlarm", "telemetryStale", "sensorLost", "missingCopyCount",
 		"powerLimitWatts", "reservedPowerWatts", "heatLimitWatts", "reservedHeatWatts", "jobCount", "moveCount",
 	}}
 	var cells []*umbrav1.Cell
@@ -122,7 +122,7 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 	})
 	for _, cell := range cells {
 		summary.Rows = append(summary.Rows, []any{
-			cell.Name, cell.Platform, cell.State, cell.InEclipse, cell.SafetyAlarm, cell.TelemetryStale,
+			cell.Name, cell.Platform, cell.State, cell.InEclipse, cell.SafetyAlarm, cell.TelemetryStale, cell.SensorLost, cell.MissingCopyCount,
 			math.Round(cell.PowerLimitWatts), math.Round(cell.ReservedPowerWatts), math.Round(cell.HeatLimitWatts), math.Round(cell.ReservedHeatWatts),
 			cell.JobCount, cell.MoveCount,
 		})

@@ -8,10 +8,16 @@ import { createCellLink, createCloseLink, createTaskLink, LIVE_STATES } from "./
 
 const MAX_LISTED_CELLS = 8, MAX_LISTED_TASKS = 30;
 
-const needsAttention = (cell) => cell.state !== "READY" || cell.safetyAlarm || cell.telemetryStale;
+const needsAttention = (cell) => cell.state !== "READY" || cell.safetyAlarm || cell.telemetryStale || cell.sensorLost;
 
 function describeConditions(cell) {
-  return [cell.safetyAlarm && "limit below the safety share", cell.telemetryStale && "stale telemetry", cell.inEclipse && "in eclipse"].filter(Boolean).join(", ");
+  return [
+    cell.safetyAlarm && "limit below the safety share",
+    cell.sensorLost && "no sensor",
+    cell.telemetryStale && "stale telemetry",
+    cell.missingCopyCount && `copies to receive: ${cell.missingCopyCount}`,
+    cell.inEclipse && "in eclipse",
+  ].filter(Boolean).join(", ");
 }
 
 export function createTotals({ time, cells, platforms }) {
