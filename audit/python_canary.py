@@ -29,8 +29,8 @@ def convert_spec(spec: Json) -> umbra.TaskSpec:
 def run_python_canary(recording: Client, tenant: str, request: Json, is_running: Callable[[], bool]) -> None:
     """Records the submission, the watched revisions, the outputs and the log, or else the client's error."""
     record_event, request_id = recording.recorder.record_event, request["requestId"]
-    key, start = (tenant, request_id), time.time()
-    client = umbra.Client(recording.config["endpoints"], recording.ca_path, recording.tokens[tenant])
+    key, start, token = (tenant, request_id), time.time(), recording.tokens[tenant]
+    client = umbra.Client(recording.config["endpoints"], recording.ca_path, token)
     revisions: list[int] = []
     try:
         with client, client.watch(request_ids=[request_id]) as watch, tempfile.TemporaryDirectory() as directory:
@@ -45,5 +45,6 @@ def run_python_canary(recording: Client, tenant: str, request: Json, is_running:
             log = b"".join(data for _, data in client.read_logs(request_id)).decode()
             record_event("results", start=start, key=key, outputs=outputs, log=log, is_final=False)
     except umbra.UmbraError as error:
-        record_event("stream_error", method="PythonClient", key=key, code=error.code, message=str(error))
+        if error.code != "unauthenticated" or token == recording.tokens[tenant]:  # Otherwise its key was retired.
+            record_event("stream_error", method="PythonClient", key=key, code=error.code, message=str(error))
     record_event("python_watch", case=key, actual=revisions, expected=list(range(1, len(revisions) + 1)))

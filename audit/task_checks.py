@@ -274,7 +274,7 @@ def check_errors(history: History) -> Violations:
         is_key_retired = any(
             step["start"] <= event["time"] <= step["time"] for step in history.events["key_retirement"]
         )
-        if event["method"] in ("WatchTasks", "PythonClient") and event["code"] == "unauthenticated" and is_key_retired:
+        if event["method"] == "WatchTasks" and event["code"] == "unauthenticated" and is_key_retired:
             continue
         if event["code"] not in {"ok", *RETRYABLE_CODES, *EXPECTED_CODES.get(event["method"], ())}:
             yield f"{event['method']} at {event['time']}: {event['message']}"
