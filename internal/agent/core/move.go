@@ -137,8 +137,10 @@ func (c *Cell) admitMoves() {
 		} else if !c.isFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
 			m.unsentBytes = c.estimateUnsentBytes(j)
 			if isPrecopy := c.needsPrecopy(j); c.hasRoom(link, j, isPrecopy) {
-				c.admitMove(j, isPrecopy)
-				link.addMove(j)
+				// A job that finishes its work in this instant has no move afterwards.
+				if c.admitMove(j, isPrecopy); j.move != nil {
+					link.addMove(j)
+				}
 			}
 		}
 	}
