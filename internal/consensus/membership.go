@@ -94,7 +94,7 @@ func (s *logStorage) recordMembership(entry *raftpb.Entry) *raftpb.ConfChange {
 	if membership.Generation != s.memberships[0].GetGeneration() {
 		return nil
 	}
-	membership.Index = entry.GetIndex()
+	membership.Index, membership.Term = entry.GetIndex(), entry.GetTerm()
 	s.memberships = append(s.memberships, membership)
 	return change
 }

@@ -205,6 +205,7 @@ func (n *Node) Tick() {
 	n.lastTickAt, n.storage.readBackBytes = now.Monotonic, 0
 
 	n.adoptNewGeneration()
+	n.commitNewestMembership()
 	if n.uptime >= n.peers.nextPingAt {
 		n.sendPings()
 	}

@@ -172,11 +172,32 @@ func (n *Node) limitHeartbeatCommit(heartbeat *raftpb.Message) *raftpb.Message {
 	return heartbeat
 }
 
+// isIdle reports whether startIncarnation would abandon no work.
+func (n *Node) isIdle() bool {
+	return n.writes.current == nil && len(n.writes.updates) == 0 && len(n.events) == 0 && !n.isLeader()
+}
+
+// commitNewestMembership applies a membership change that this log holds, and that only
+// a peer knows to be committed. Without it, an election may need the vote, or the
+// candidacy, of a replica that Raft here still takes for a learner. Raft accepts a commit
+// index only from a leader or at its start, so this starts a new incarnation. An
+// active voter keeps its own, since it can be part of an ordinary majority.
+func (n *Node) commitNewestMembership() {
+	change := Position{Index: n.newestMembership.GetIndex(), Term: n.newestMembership.GetTerm()}
+	if change.Index <= n.state.Commit || n.leader != "" || n.uptime-n.election.leaderHeardAt < peerTimeout {
+		return
+	}
+	isActiveVoter := n.recovery.standing == StandingActive && isVoter(n.membership, n.name)
+	if !isActiveVoter && n.isIdle() && n.snapshotPhase == snapshotIdle && n.generation == n.newestMembership.GetGeneration() && n.storage.hasEntry(change) {
+		n.state.Commit = change.Index
+		n.startIncarnation()
+	}
+}
+
 // adoptNewGeneration discards the log if a recovery was forced elsewhere and this
 // server has since been added to the group again.
 func (n *Node) adoptNewGeneration() {
-	isIdle := n.writes.current == nil && len(n.writes.updates) == 0 && len(n.events) == 0 && !n.isLeader()
-	if n.generation == n.newestMembership.GetGeneration() || !isIdle || !isMember(n.newestMembership, n.name) {
+	if n.generation == n.newestMembership.GetGeneration() || !n.isIdle() || !isMember(n.newestMembership, n.name) {
 		return
 	}
 	if n.last.Index > 0 {

@@ -219,6 +219,42 @@ func TestRecoveredReplicaSurvivesImmediatePowerLoss(t *testing.T) {
 	})
 }
 
+// TestPowerLossJustAfterPromotionElectsLeader leaves every replica knowing of a promotion that no disk records as committed.
+func TestPowerLossJustAfterPromotionElectsLeader(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		promoted := c.listFollowers(leader)[0]
+		changeMembership := func(change consensus.MembershipChange) (isDone bool) {
+			leader.server.process.Run(func() { isDone, _ = leader.ChangeMembership(change, promoted.name, consensus.Survey{}) })
+			return isDone
+		}
+		c.waitUntil(5*time.Second, "the member is removed", func() bool { return changeMembership(consensus.RemoveMember) })
+		c.waitUntil(5*time.Second, "the learner is added", func() bool { return changeMembership(consensus.AddLearner) })
+		c.runFor(time.Second)
+		c.syncLatency = 100 * time.Millisecond
+		c.waitUntil(5*time.Second, "the leader has applied the promotion", func() bool {
+			changeMembership(consensus.PromoteLearner)
+			return !slices.ContainsFunc(leader.Status().Members, func(member consensus.MemberStatus) bool { return member.Learner })
+		})
+		for _, server := range c.servers {
+			server.storage.disk.IsFull = true
+		}
+		c.runFor(time.Millisecond)
+		restart := func(s *server) {
+			s.crash(true)
+			s.storage.disk.IsFull = false
+			s.start()
+		}
+		for _, server := range c.servers {
+			if server != promoted {
+				restart(server)
+			}
+		}
+		c.runFor(time.Second)
+		restart(promoted)
+		c.waitUntil(20*time.Second, "the group is healthy", func() bool { return c.findUnhealthyReplica() == "" })
+	})
+}
+
 func TestClusterPowerLossRecoversWithExtendedQuorum(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
 		majority := c.voterCount/2 + 1

@@ -28,6 +28,7 @@ type Membership struct {
 	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The entry that established this membership.
 	Index         uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64   `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	Learners      []string `protobuf:"bytes,4,rep,name=learners,proto3" json:"learners,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -74,6 +75,13 @@ func (x *Membership) GetGeneration() uint64 {
 func (x *Membership) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *Membership) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -686,13 +694,14 @@ var File_consensus_consensuspb_consensus_proto protoreflect.FileDescriptor
 
 const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
-	"%consensus/consensuspb/consensus.proto\x12\x0fumbra.consensus\"v\n" +
+	"%consensus/consensuspb/consensus.proto\x12\x0fumbra.consensus\"\x8a\x01\n" +
 	"\n" +
 	"Membership\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x16\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\tR\blearners\"m\n" +
 	"\x04Base\x12\x14\n" +

@@ -59,7 +59,7 @@ func listMutations() []mutation {
 			{"planner/calls.go", "binary.BigEndian.Uint64(record) == key.id {", "binary.BigEndian.Uint64(record) == key.id && false {"},
 		}},
 		{name: "discarding-old-history", edits: []edit{
-			{"consensus/recovery.go", "|| !isIdle ||", "|| !isIdle || n.last.Index > 0 ||"},
+			{"consensus/recovery.go", "|| !n.isIdle() ||", "|| !n.isIdle() || n.last.Index > 0 ||"},
 		}},
 		{name: "publication-order", processTest: "Publications", edits: []edit{
 			{"ledger/invariants.go", "	return slices.Compare(\n", "	return 1 & slices.Compare(\n"},
