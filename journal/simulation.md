@@ -86,7 +86,14 @@ reading, and was fixed minutes earlier. With the fix, those seeds pass. The quic
 ## Overload, forced recovery and oscillation
 
 Overload was first left out, because the planner takes no virtual time. A fault now gives each step of a leader's loop 20 or 150 ms, and floods its queue with 20,000 commands.
-Forced recovery got a workload of its own on the log alone: the ledger's part makes every counter jump, and the checker and the store's model index by those counters. Neither found a fault.
+Forced recovery got a workload of its own on the log alone: the ledger's part makes every counter jump, and the checker and the store's model index by those counters.
+
+The quick sets and the first few thousand seeds found nothing. A run of 48,000 fleet, 24,000 log and 9,600 recovery seeds found two faults.
+
+| Seeds affected | Bug |
+| --- | --- |
+| 2 of 9,600 (recovery) | Power failed just after a promotion. Every replica knew the new membership from a ping, but none had its commit on disk. The restart rule then demanded the new voter's vote, which Raft never requested, and the shard had no leader for good. The log workload had not met it, since it never grows from one or two voters. A replica now commits a change that it holds and that a peer reports. Only requesting the missing votes would not do: the new voter may have the longest log, and still take itself for a learner. |
+| 1 of 48,000 | An exec job reached its `max_duration` while it was paused, and its move was replaced. It exited as the new move was admitted, and the agent dereferenced that move. |
 
 The simulation had missed a violation of P2 that the audit then saw on real machines: a re-elected leader committed limits that it had withheld in its earlier term. The checker compared reservations
 with the true limit only after 5 s without a change, and limits rarely fell twice on one cell. It now compares every committed limit with its publication, and a fault oscillates a limit while the leader

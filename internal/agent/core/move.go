@@ -137,7 +137,7 @@ func (c *Cell) admitMoves() {
 		} else if !c.isFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
 			m.unsentBytes = c.estimateUnsentBytes(j)
 			if isPrecopy := c.needsPrecopy(j); c.hasRoom(link, j, isPrecopy) {
-				// A job that finishes its work in this instant has no move afterwards.
+				// A job that reached its max_duration while paused exits here, and then has no move.
 				if c.admitMove(j, isPrecopy); j.move != nil {
 					link.addMove(j)
 				}

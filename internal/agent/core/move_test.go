@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -149,6 +150,16 @@ func TestJobThatEndsAsItsMoveIsAdmittedExits(t *testing.T) {
 	h.now = second
 	object.Replicas[1].Fetching = false
 	h.put(object)
+	h.capture(core.PurposeResult)
+}
+
+func TestPausedJobAtItsMaxDurationExitsWhenItsMoveIsReplaced(t *testing.T) {
+	h := newHarness(t)
+	task, _ := h.pauseForMove()
+	task.Spec.Exec, task.Spec.Duration, task.Spec.MaxDuration = &umbrav1.ExecJob{}, 1, 1
+	task.Reservation, task.Move = nil, newMove(8)
+	h.put(task)
+	h.replicate("a", "b")
 	h.capture(core.PurposeResult)
 }
 
