@@ -164,6 +164,8 @@ func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 	for _, platform := range []string{"p0", "p2"} {
 		requireValue(c.Tenant.Submit(t.Context(), platform, newTestSpec(1700, platform)))
 	}
+	// The servers learn from their next probe that shard 1 has agents.
+	time.Sleep(4 * probeInterval)
 	// About half of the tasks have the full shard as their home.
 	for index := range 20 {
 		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" && task.Cell != "p3-c0" || task.Epoch != 1 {

@@ -42,6 +42,8 @@ type shardHealth struct {
 	isProbing atomic.Bool
 	// isAvailable is the result of the last probe.
 	isAvailable atomic.Bool
+	// hasSchedulableCell is false for a new shard until its agents connect. Such a shard gets no overflow.
+	hasSchedulableCell atomic.Bool
 	// pressure is a moving average of the first decisions that did not start
 	// their task, scaled to maxPressure. It needs no reports between shards.
 	// Each probe lowers it a little, so that an avoided shard is tried again.
@@ -81,6 +83,7 @@ func (s *Server) probeShards(ctx context.Context) {
 			result, err := s.query(ctx, shard, &shardpb.Query{})
 			if health.isAvailable.Store(err == nil); err == nil {
 				s.recordLedgerTime(result.Time)
+				health.hasSchedulableCell.Store(result.HasSchedulableCell)
 				health.pressure.Add(-health.pressure.Load() / 64)
 			}
 		})
@@ -103,7 +106,8 @@ func (s *Server) routeSubmission(current *view, submit *ledgerpb.SubmitCommand, 
 	other, isAvailable := s.selectShard(eligible, home)
 	if !slices.Contains(eligible, home) {
 		submit.ForwardTo = new(other)
-	} else if isAvailable && s.shardHealth[other].pressure.Load() <= max(lowPressure, s.shardHealth[home].pressure.Load()-overflowMargin) {
+	} else if health := &s.shardHealth[other]; isAvailable && health.hasSchedulableCell.Load() &&
+		health.pressure.Load() <= max(lowPressure, s.shardHealth[home].pressure.Load()-overflowMargin) {
 		submit.OverflowTo = new(other)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
@@ -184,6 +185,20 @@ func TestNewHomeServesWithoutTheOldOne(t *testing.T) {
 	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10, "p2")))
 }
 
+func TestShardWithoutAgentsGetsNoOverflow(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	c.publishCells("p0", "p1")
+	c.addShard(1, nil, "p2", "p3")
+	server := c.nodes["s0"].server
+	clustertest.WaitUntil(t, "shard 1 has been probed", server.shardHealth[1].isAvailable.Load)
+	requireValue(c.tenant.Submit(t.Context(), "waiting", newTestSpec(10)))
+	key := &ledgerpb.TaskKey{Tenant: testTenant, RequestId: "waiting"}
+	if _, owner, err := server.queryTask(t.Context(), key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}); err != nil || owner != 0 {
+		t.Errorf("owner = shard %d with error %v, expected the home, shard 0", owner, err)
+	}
+}
+
 // Each round interrupts submissions between the pointer and the task, and then moves slots to a shard, or back from it.
 func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) {
 	t.Parallel()
@@ -191,6 +206,13 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 	c.publishCells("p0", "p1")
 	c.addShard(1, nil, "p2", "p3")
 	server := c.nodes["s0"].server
+	// Each shard must be offered as an overflow, although neither has agents.
+	for shard := range 2 {
+		health := &server.shardHealth[shard]
+		clustertest.WaitUntil(t, "the probes have stopped", func() bool { return health.isProbing.CompareAndSwap(false, true) })
+		health.isAvailable.Store(true)
+		health.hasSchedulableCell.Store(true)
+	}
 	var requests []*umbrav1.SubmitTaskRequest
 	for round, platforms := range [][]string{nil, {"p4", "p5", "p6", "p7", "p8", "p9"}} {
 		for index := range 60 {

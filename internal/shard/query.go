@@ -45,6 +45,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	state := c.state
 	switch kind := query.Kind.(type) {
 	case nil:
+		result.HasSchedulableCell = hasSchedulableCell(state)
 	case *shardpb.Query_Task:
 		task := state.FindTask(kind.Task.GetTenant(), kind.Task.GetRequestId())
 		if task == nil {
@@ -85,6 +86,15 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 		return false
 	}
 	return true
+}
+
+func hasSchedulableCell(state *ledger.State) bool {
+	for cell := range state.Cells("") {
+		if ledger.IsSchedulable(cell.Record) {
+			return true
+		}
+	}
+	return false
 }
 
 func queryStore(records *store.Store, query *shardpb.Query, page store.Page, result *shardpb.QueryResult) (err error) {

@@ -567,6 +567,8 @@ type QueryResult struct {
 	SlotFence uint64 `protobuf:"varint,15,opt,name=slot_fence,json=slotFence,proto3" json:"slot_fence,omitempty"`
 	// The shard is being restored, so it may have lost pointers.
 	Reconciling bool `protobuf:"varint,16,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
+	// Set for a query without a kind.
+	HasSchedulableCell bool `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
 	// Some of the tenants that their even share of the default quota has held back.
 	ShortTenants  []string `protobuf:"bytes,30,rep,name=short_tenants,json=shortTenants,proto3" json:"short_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -711,6 +713,13 @@ func (x *QueryResult) GetSlotFence() uint64 {
 func (x *QueryResult) GetReconciling() bool {
 	if x != nil {
 		return x.Reconciling
+	}
+	return false
+}
+
+func (x *QueryResult) GetHasSchedulableCell() bool {
+	if x != nil {
+		return x.HasSchedulableCell
 	}
 	return false
 }
@@ -1065,7 +1074,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\tis_member\x18\x01 \x03(\bR\bisMember\"9\n" +
 	"\vArtifactKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xca\x05\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xfc\x05\n" +
 	"\vQueryResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12&\n" +
@@ -1084,7 +1093,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\awaiting\x18\x0e \x01(\v2\x13.umbra.ledger.QuotaR\awaiting\x12\x1d\n" +
 	"\n" +
 	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
-	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x12#\n" +
+	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x120\n" +
+	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12#\n" +
 	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xd1\x02\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +

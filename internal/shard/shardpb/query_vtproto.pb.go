@@ -625,6 +625,18 @@ func (m *QueryResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.HasSchedulableCell {
+		i--
+		if m.HasSchedulableCell {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Reconciling {
 		i--
 		if m.Reconciling {
@@ -1636,6 +1648,9 @@ func (m *QueryResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SlotFence))
 	}
 	if m.Reconciling {
+		n += 3
+	}
+	if m.HasSchedulableCell {
 		n += 3
 	}
 	if len(m.ShortTenants) > 0 {
@@ -3436,6 +3451,26 @@ func (m *QueryResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reconciling = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSchedulableCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSchedulableCell = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShortTenants", wireType)
@@ -5844,6 +5879,26 @@ func (m *QueryResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reconciling = bool(v != 0)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSchedulableCell", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSchedulableCell = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShortTenants", wireType)
