@@ -88,6 +88,10 @@ The default quota at first applied on each shard by itself, because a record on 
 tenants was out of the question, as was visiting them all. Now an even share of the default needs no record. A shard
 lists the tenants that this share has held back, only those enter the rotation, and they leave it when idle.
 
+A tenant that already had shares used to wait for its turn in that rotation. The audit met this on a new shard, where every share
+starts at 1: with 3,000 quotas a turn comes every 94 s, and until then the tenant's calls are refused. Such tenants are now listed too, so the
+next round serves up to 32 of them. Dividing every quota before the shard opens would have covered only that one cause of a wrong share.
+
 ## Listings
 
 A sorted listing merges the shards. The first version read a full page from every shard for each page

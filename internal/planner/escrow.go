@@ -14,6 +14,8 @@ import (
 const (
 	// maxListedShortfalls bounds the work of ListShortTenants.
 	maxListedShortfalls = 256
+	// maxListedShareholders keeps the tenants that have used up their totals from crowding out the others.
+	maxListedShareholders = 32
 	// shortfallLifetime is for how many milliseconds a refused request counts as waiting.
 	shortfallLifetime = 10_000
 )
@@ -68,7 +70,8 @@ func (p *Planner) getRefusedStorage(name string) int64 {
 	return 0
 }
 
-// ListShortTenants returns tenants that this shard's share has held back, and that have no shares of their own.
+// ListShortTenants returns tenants that this shard's share has held back. One without
+// shares of its own is listed until it gets them, and any other at most once for each shortfall.
 func (p *Planner) ListShortTenants() (names []string) {
 	var settled []string
 	p.shortfalls.Scan(func(name string, _ shortfall) bool {
@@ -82,7 +85,7 @@ func (p *Planner) ListShortTenants() (names []string) {
 	for _, name := range settled {
 		p.shortfalls.Delete(name)
 	}
-	return names
+	return append(names, settled[:min(len(settled), maxListedShareholders)]...)
 }
 
 // checkStorageQuota returns the refusal of an artifact that exceeds this shard's share, or nil.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"time"
@@ -298,7 +299,7 @@ func (b *escrowBalancer) reconcileShards(ctx context.Context) {
 	}
 }
 
-// selectTenants returns some of the tenants that need shares of their own, and the next of those that have them.
+// selectTenants returns some of the tenants that a share holds back, and the next of those that have a total.
 func (b *escrowBalancer) selectTenants(ctx context.Context) ([]string, error) {
 	short := make([][]string, b.loadView().shardCount)
 	err := forEachShard(uint32(len(short)), func(shard uint32) error {
@@ -310,6 +311,7 @@ func (b *escrowBalancer) selectTenants(ctx context.Context) ([]string, error) {
 		b.remaining, err = b.listTotalQuotas(ctx)
 	}
 	tenants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(short...))))
+	rand.Shuffle(len(tenants), func(a, b int) { tenants[a], tenants[b] = tenants[b], tenants[a] })
 	tenants = tenants[:min(len(tenants), tenantsPerRound)]
 	for count := 0; count < tenantsPerRound && len(b.remaining) > 0; count++ {
 		tenants, b.remaining = append(tenants, b.remaining[0].Tenant), b.remaining[1:]

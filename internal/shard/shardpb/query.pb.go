@@ -569,7 +569,7 @@ type QueryResult struct {
 	Reconciling bool `protobuf:"varint,16,opt,name=reconciling,proto3" json:"reconciling,omitempty"`
 	// Set for a query without a kind.
 	HasSchedulableCell bool `protobuf:"varint,17,opt,name=has_schedulable_cell,json=hasSchedulableCell,proto3" json:"has_schedulable_cell,omitempty"`
-	// Some of the tenants that their even share of the default quota has held back.
+	// Some of the tenants that their share of a quota has held back.
 	ShortTenants  []string `protobuf:"bytes,30,rep,name=short_tenants,json=shortTenants,proto3" json:"short_tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

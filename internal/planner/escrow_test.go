@@ -1,0 +1,21 @@
+package planner
+
+import (
+	"strings"
+	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestTenantThatItsOwnShareHoldsBackIsListedOnce(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.setPolicy(&pb.Policy{ShardCount: 2})
+	s.setQuota(&pb.Quota{Tenant: "default", LiveTasks: 1, Total: &pb.Quota{Tenant: "default", LiveTasks: 100}})
+	s.submit("a", 1, minute, hour)
+	expectEqual(t, "short tenants within the share", len(s.planner.ListShortTenants()), 0)
+
+	expectEqual(t, "refusal", s.tryCommand(newSubmitCommand("b", s.newSpec(1, minute, hour))).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
+
+	expectEqual(t, "short tenants", strings.Join(s.planner.ListShortTenants(), ","), "default")
+	expectEqual(t, "short tenants in the next listing", len(s.planner.ListShortTenants()), 0)
+}
