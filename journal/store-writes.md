@@ -92,6 +92,25 @@ Four streams with windows of 16,384 overflowed the shard's queue. Offered 60,000
 while the same build decided 62,800 with 2,500 requests outstanding. A stream's window is now 4,096, so the backlog waits in the client,
 and no later overloaded run had a refusal. One stream over a round trip of 80 ms is thereby limited to about 50,000 a second.
 
+## A flood and a quiet tenant
+
+Two changes weakened the rotation among tenants: arrival order until the queue is congested, and one turn for all calls with several tenants.
+A follower forwards each call by itself, so forwarding mixes no tenants. We flooded one server with four streams of
+batches of 256, as fast as flow control allowed, while another tenant made 200 unary calls a second to the same server, for 8 s. Each range is over three
+8-core machines, each of which ran the whole cluster of 4,000 cells and every build once. Latency is the quiet tenant's, in ms.
+
+| Flood | `f248feb`, p50 | p99 | `18c4136`, p50 | p99 |
+| --- | --- | --- | --- | --- |
+| None | 2.9 to 3.2 | 4.7 to 6.0 | 2.5 to 2.8 | 4.0 to 4.5 |
+| One tenant, at the leader | 25 to 27 | 72 to 78 | 34 to 40 | 70 to 128 |
+| One tenant, through a follower | 39 to 44 | 104 to 118 | 38 to 48 | 115 to 132 |
+| An operator with 256 tenants, through a follower | 250 to 345 | 674 to 748 | 43 to 45 | 126 to 191 |
+
+One tenant's flood got 46,000 to 68,000 decisions a second before, and 74,000 to 94,000 after. Every quiet request was accepted, except
+200 to 301 of 1,600 under the operator's flood before. So a flood stops nobody, but it slows others in both builds, and at the leader by about 10 ms more than it did.
+These machines had no idle CPU; one run on 16 cores gave 20 and 51 ms at the leader, and 24 and 53 through a follower.
+Rotating as soon as a tenant's call finds 512 commands queued gave 30 to 35 and 98 to 119 at the leader, which overlaps the range without it. It was not kept.
+
 ## Little or no gain
 
 These four alternated every 250 ms within one saturated run. The figures are its totals after about 15 s.
