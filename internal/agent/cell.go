@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -31,6 +32,8 @@ type cell struct {
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
 	pendingDraw   core.Draw
 	isDrawPending bool
+	// reportedHeat is the highest job heat that the hardware may hold: the last confirmed, or one sent since.
+	reportedHeat atomic.Int64
 	// timerAt and timerIndex are guarded by the timer queue's mutex.
 	timerAt    int64
 	timerIndex int
@@ -60,6 +63,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
+		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
 	config := core.Config{Name: name, Exits: exits, ScrubInterval: a.ScrubInterval.Milliseconds()}
 	storedObjects, err := c.store.ListObjects()

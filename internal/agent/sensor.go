@@ -171,6 +171,9 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 			return
 		}
 		s.unconfirmedEvents, s.confirmedEventCount = nil, s.confirmedEventCount+uint64(len(request.JobEvents))
+		for _, draw := range request.Draws {
+			a.cellsByName[draw.Cell].reportedHeat.Store(draw.JobHeatMilliwatts)
+		}
 		a.lease.renew(sentAt)
 		delayNextBatch(len(request.JobEvents), maxSensorBatchDelay)
 		select {
@@ -210,6 +213,7 @@ func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	}
 	for _, c := range takeBatch(&s.changedCells, nil, s.queued) {
 		c.isDrawPending = false
+		c.reportedHeat.Store(max(c.reportedHeat.Load(), c.pendingDraw.Heat))
 		request.Draws = append(request.Draws,
 			&umbrav1.CellDraw{Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat})
 	}

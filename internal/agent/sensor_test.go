@@ -21,6 +21,9 @@ import (
 const (
 	testCellName = "p0-c0"
 	testJobPower = 100_000
+	// The job leaves the heat for a tenth of testLinkRate, in bytes per second.
+	testJobHeat, testHeatLimit = 90_000, 100_000
+	testLinkRate               = 1_000_000
 )
 
 // fakeSensor is the hardware of an agent with one cell, which has one job and one object.
@@ -66,7 +69,7 @@ func startFakeSensor(t *testing.T) *fakeSensor {
 			Full: true,
 			Tasks: []*ledgerpb.Task{{
 				Id: 1, Status: ledgerpb.Status_STATUS_STARTED, Cell: testCellName, Epoch: 1,
-				Spec: &ledgerpb.Spec{Power: testJobPower, Duration: duration}, Reservation: []*ledgerpb.Segment{{End: duration, Power: testJobPower}},
+				Spec: &ledgerpb.Spec{Power: testJobPower, Duration: duration}, Reservation: []*ledgerpb.Segment{{End: duration, Power: testJobPower, Heat: testJobHeat}},
 			}},
 			Objects: []*ledgerpb.Object{{Id: 2, Replicas: []*ledgerpb.Replica{{Cell: testCellName, Grant: 1}}}},
 		})
@@ -87,8 +90,15 @@ func startFakeSensor(t *testing.T) *fakeSensor {
 
 func (f *fakeSensor) sendReading(confirmedNumber uint64) {
 	f.responses <- &umbrav1.SenseResponse{
-		ConfirmedNumber: confirmedNumber, Readings: []*umbrav1.CellReading{{Cell: testCellName, PowerLimitMilliwatts: 10 * testJobPower}},
+		ConfirmedNumber: confirmedNumber, Readings: []*umbrav1.CellReading{{
+			Cell: testCellName, PowerLimitMilliwatts: 10 * testJobPower,
+			HeatLimitMilliwatts: testHeatLimit, TransferHeatMilliwatts: testHeatLimit, BackplaneBitsPerSecond: 8 * testLinkRate,
+		}},
 	}
+}
+
+func (f *fakeSensor) confirmRequest(request *umbrav1.SenseRequest) {
+	f.responses <- &umbrav1.SenseResponse{ConfirmedNumber: request.Number}
 }
 
 func (f *fakeSensor) expectPower(expected int64) {

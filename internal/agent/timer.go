@@ -9,7 +9,7 @@ import (
 const (
 	// maxBatchDelay is small against the padding of a reservation.
 	maxBatchDelay = 8 * time.Millisecond
-	// maxSensorBatchDelay can be longer, since no decision waits for a job event or a draw.
+	// maxSensorBatchDelay can be longer, since only a transfer into a full cell waits for a draw.
 	maxSensorBatchDelay = 32 * time.Millisecond
 )
 

@@ -160,8 +160,9 @@ func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCP
 		}
 		r.recordActivity()
 		if err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err == nil {
-			byteCount, err = writer.Write((*buffer)[:byteCount])
+			// Metering precedes the write, so that a byte's heat never starts after the target has read it.
 			p.fleet.RecordTransfer(source.CellIndex, target.CellIndex, byteCount)
+			_, err = writer.Write((*buffer)[:byteCount])
 		}
 		p.buffers.Put(buffer)
 	}

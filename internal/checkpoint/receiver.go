@@ -209,21 +209,18 @@ func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue,
 	// One more batch is being read, and one more is waiting to enter.
 	requested := make(chan []chunk, requestWindow-2)
 	var awaitedBytes atomic.Int64
-	addAwaitedBytes := func(byteCount int64) {
-		awaitedBytes.Add(byteCount)
-		r.awaitedBytes.Add(byteCount)
-	}
-	defer func() { addAwaitedBytes(-awaitedBytes.Load()) }()
+	defer func() { r.abandonBytes(awaitedBytes.Load()) }()
 	group.Go(func() error {
 		defer close(requested)
-		return r.requestBatches(ctx, s, queue, requested, addAwaitedBytes)
+		return r.requestBatches(ctx, s, queue, requested, &awaitedBytes)
 	})
 	group.Go(func() error {
 		for batch := range requested {
 			if err := r.readBatch(ctx, s, batch, store); err != nil {
 				return err
 			}
-			addAwaitedBytes(-sumChunkSizes(batch))
+			awaitedBytes.Add(-sumChunkSizes(batch))
+			r.awaitedBytes.Add(-sumChunkSizes(batch))
 		}
 		return nil
 	})
@@ -235,17 +232,16 @@ func chooseBatchSize(limiter *Limiter) int {
 	return int(min(max(limiter.getRate()*batchDuration.Seconds(), minBatchBytes), maxFrameBytes))
 }
 
-func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk, onRequest func(byteCount int64)) error {
-	limiter := r.config.ReceiveLimiter
+func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQueue, requested chan<- []chunk, awaitedBytes *atomic.Int64) error {
 	for {
-		batch := queue.takeBatch(chooseBatchSize(limiter))
+		batch := queue.takeBatch(chooseBatchSize(r.config.ReceiveLimiter))
 		if len(batch) == 0 {
 			return nil
 		}
-		if err := limiter.waitWithRank(ctx, r.rank, countWireBytes(int(sumChunkSizes(batch)))); err != nil {
+		if err := r.reserveBytes(ctx, sumChunkSizes(batch)); err != nil {
 			return err
 		}
-		onRequest(sumChunkSizes(batch))
+		awaitedBytes.Add(sumChunkSizes(batch))
 		digests := make([]byte, 0, len(batch)*digestSize)
 		for _, c := range batch {
 			digests = append(digests, c.digest[:]...)

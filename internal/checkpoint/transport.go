@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const defaultStallTimeout = 10 * time.Second
@@ -67,6 +68,10 @@ type TransportConfig struct {
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
 	SendLimiter    *Limiter
 	ReceiveLimiter *Limiter
+	// MayAwait, if not nil, delays each request until it accepts awaitedBytes, which includes the request.
+	MayAwait func(awaitedBytes int64) bool
+	// OnAbandoned, if not nil, gets the bytes that a failed transfer has requested and will not read.
+	OnAbandoned func(byteCount int64)
 	// Pool keeps connections for further pushes. Nil keeps none.
 	Pool *ConnectionPool
 	// StallTimeout is how long a peer may be silent. The default is 10 s.
@@ -85,6 +90,31 @@ type Transport struct {
 
 // CountAwaitedBytes returns the bytes that have been requested from peers and not yet read. No limiter can stop them.
 func (t *Transport) CountAwaitedBytes() int64 { return t.awaitedBytes.Load() }
+
+// reserveBytes blocks until byteCount bytes may be requested, and counts them as awaited.
+func (t transfer) reserveBytes(ctx context.Context, byteCount int64) error {
+	if err := t.config.ReceiveLimiter.waitWithRank(ctx, t.rank, countWireBytes(int(byteCount))); err != nil {
+		return err
+	}
+	for {
+		// The count rises first, so whoever lowers the budget either sees these bytes or is seen by MayAwait.
+		if awaitedBytes := t.awaitedBytes.Add(byteCount); t.config.MayAwait == nil || t.config.MayAwait(awaitedBytes) {
+			return nil
+		}
+		t.awaitedBytes.Add(-byteCount)
+		if !wait.Sleep(ctx, batchDuration) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// abandonBytes ends the wait for byteCount reserved bytes, which may still reach the cell.
+func (t *Transport) abandonBytes(byteCount int64) {
+	if byteCount > 0 && t.config.OnAbandoned != nil {
+		t.config.OnAbandoned(byteCount)
+	}
+	t.awaitedBytes.Add(-byteCount)
+}
 
 // NewTransport returns a Transport.
 func NewTransport(config TransportConfig) *Transport {

@@ -383,3 +383,22 @@ func TestRequestedBytesAreAwaitedUntilTheyArriveOrTheTransferFails(t *testing.T)
 		}
 	}
 }
+
+func TestRequestsWaitForMayAwaitAndAreAbandonedAfterFailure(t *testing.T) {
+	var callCount, acceptedBytes atomic.Int64
+	abandoned := make(chan int64, 1)
+	target := startCell(t, "target", injectAfter(100_000, func(conn net.Conn, _ []byte) { conn.Close() }), func(config *TransportConfig) {
+		config.MayAwait = func(awaitedBytes int64) bool {
+			return callCount.Add(1) > 2 && acceptedBytes.CompareAndSwap(0, awaitedBytes)
+		}
+		config.OnAbandoned = func(byteCount int64) { abandoned <- byteCount }
+	})
+	source := startCell(t, "source", nil)
+	snapshot := captureState(t, source.store, createSource(t, 200_000), 1)
+
+	requireErrorIs(t, replicate(t, source, snapshot.Version, target)[0].Err, ErrUnreachable)
+
+	if actual, expected := <-abandoned, acceptedBytes.Load(); actual != expected {
+		t.Errorf("abandoned bytes = %d, expected the %d of the only accepted request", actual, expected)
+	}
+}

@@ -164,17 +164,18 @@ func (t transfer) stagePart(s *stream, upload *pb.Upload, file *os.File) (int64,
 	limiter := t.config.ReceiveLimiter
 	for end := size + upload.PartSize; size < end; {
 		credit := int(min(end-size, int64(chooseBatchSize(limiter))))
-		if err := limiter.waitWithRank(s.ctx, t.rank, countWireBytes(credit)); err != nil {
+		if err := t.reserveBytes(s.ctx, int64(credit)); err != nil {
 			return size, err
 		}
-		if err := s.writeFrame(frameData, binary.AppendUvarint(nil, uint64(credit))); err != nil {
+		var data []byte
+		if err = s.writeFrame(frameData, binary.AppendUvarint(nil, uint64(credit))); err == nil {
+			data, err = s.expectFrame(s.ctx, frameData)
+		}
+		if err != nil {
+			t.abandonBytes(int64(credit))
 			return size, err
 		}
-		t.awaitedBytes.Add(int64(credit))
-		data, err := s.expectFrame(s.ctx, frameData)
-		if t.awaitedBytes.Add(-int64(credit)); err != nil {
-			return size, err
-		}
+		t.awaitedBytes.Add(-int64(credit))
 		if len(data) != credit {
 			return size, s.newProtocolError("%d bytes of an upload, expected %d", len(data), credit)
 		}

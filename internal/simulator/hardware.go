@@ -113,6 +113,7 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 		cell := s.catchUpCell(cellIndex, now)
 		if cell.session == session && (cell.jobPowerMilliwatts != draw.JobPowerMilliwatts || cell.jobHeatMilliwatts != draw.JobHeatMilliwatts) {
 			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = draw.JobPowerMilliwatts, draw.JobHeatMilliwatts
+			cell.transferHeatMilliwatts = s.measureTransferHeat(cellIndex, now) // The meter's tick may be overdue.
 			s.recordSample(cell, now)
 		}
 	}

@@ -10,28 +10,33 @@ import (
 
 const (
 	meterInterval = 100 * time.Millisecond
-	// heatWindowTicks is the number of meter intervals over which a cell's receive rate is averaged.
-	heatWindowTicks = 10
+	// heatWindow is the time over which a cell's receive rate is averaged.
+	heatWindow = time.Second
 )
 
 // transferMeter counts the bytes that the backplanes deliver.
 type transferMeter struct {
 	// pairBytes counts since the last tick.
 	pairBytes map[cellPair]int64
-	// receivedBytes holds a ring of per-tick counts for each cell that received anything in the window.
-	receivedBytes map[int]*[heatWindowTicks]int64
-	tickLengths   [heatWindowTicks]time.Duration
-	tickIndex     int
+	// windows has an entry for each cell that received anything in the last heatWindow.
+	windows map[int]receiveWindow
+}
+
+// receiveWindow holds a cell's deliveries, oldest first, and their total.
+type receiveWindow struct {
+	deliveries []delivery
+	byteCount  int
+}
+
+type delivery struct {
+	time      time.Time
+	byteCount int
 }
 
 type cellPair struct{ source, target int }
 
 func newTransferMeter() transferMeter {
-	meter := transferMeter{pairBytes: map[cellPair]int64{}, receivedBytes: map[int]*[heatWindowTicks]int64{}}
-	for i := range meter.tickLengths {
-		meter.tickLengths[i] = meterInterval
-	}
-	return meter
+	return transferMeter{pairBytes: map[cellPair]int64{}, windows: map[int]receiveWindow{}}
 }
 
 // ResolveCell implements backplane.Fleet.
@@ -53,49 +58,43 @@ func (s *Simulator) RecordTransfer(sourceCellIndex, targetCellIndex, byteCount i
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.transfers.pairBytes[cellPair{sourceCellIndex, targetCellIndex}] += int64(byteCount)
+	window := s.transfers.windows[targetCellIndex]
+	s.transfers.windows[targetCellIndex] = receiveWindow{append(window.deliveries, delivery{time.Now(), byteCount}), window.byteCount + byteCount}
 }
 
 // meterTransfers reports the bytes of the last tick, and updates each receiver's transfer heat.
-func (s *Simulator) meterTransfers(now time.Time, elapsed time.Duration) {
+func (s *Simulator) meterTransfers(now time.Time, _ time.Duration) {
 	meter := &s.transfers
-	meter.tickIndex = (meter.tickIndex + 1) % heatWindowTicks
-	meter.tickLengths[meter.tickIndex] = elapsed
-	for _, window := range meter.receivedBytes {
-		window[meter.tickIndex] = 0
-	}
 	for pair, byteCount := range meter.pairBytes {
-		if meter.receivedBytes[pair.target] == nil {
-			meter.receivedBytes[pair.target] = new([heatWindowTicks]int64)
-		}
-		meter.receivedBytes[pair.target][meter.tickIndex] += byteCount
 		sample := &umbrav1.BackplaneSample{
 			TimeUnixNanos: now.UnixNano(), SourceCell: s.cells[pair.source].name, TargetCell: s.cells[pair.target].name, ByteCount: byteCount,
 		}
 		s.broadcast(func(o *observer) { o.addTransfer(sample) })
 	}
 	clear(meter.pairBytes)
-
-	fleet := &s.config.Fleet
-	fullRateBytes := fleet.BackplaneBitsPerSecond / 8 * sumWindow(meter.tickLengths).Seconds()
-	for cellIndex, window := range meter.receivedBytes {
-		byteCount := sumWindow(*window)
-		if byteCount == 0 {
-			delete(meter.receivedBytes, cellIndex)
-		}
-		// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
-		heatMilliwatts := 1000 * int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))
-		if cell := s.catchUpCell(cellIndex, now); heatMilliwatts != cell.transferHeatMilliwatts {
+	for cellIndex := range meter.windows {
+		cell := s.catchUpCell(cellIndex, now)
+		if heatMilliwatts := s.measureTransferHeat(cellIndex, now); heatMilliwatts != cell.transferHeatMilliwatts {
 			cell.transferHeatMilliwatts = heatMilliwatts
 			s.recordSample(cell, now)
 		}
 	}
 }
 
-func sumWindow[Number ~int64](window [heatWindowTicks]Number) (sum Number) {
-	for _, value := range window {
-		sum += value
+// measureTransferHeat returns the heat of what a cell received in the heatWindow before now, and discards older deliveries.
+func (s *Simulator) measureTransferHeat(cellIndex int, now time.Time) (heatMilliwatts int64) {
+	window, fleet := s.transfers.windows[cellIndex], &s.config.Fleet
+	for len(window.deliveries) > 0 && now.Sub(window.deliveries[0].time) > heatWindow {
+		window = receiveWindow{window.deliveries[1:], window.byteCount - window.deliveries[0].byteCount}
 	}
-	return sum
+	if len(window.deliveries) == 0 {
+		delete(s.transfers.windows, cellIndex)
+		return 0
+	}
+	s.transfers.windows[cellIndex] = window
+	fullRateBytes := fleet.BackplaneBitsPerSecond / 8 * heatWindow.Seconds()
+	// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
+	return 1000 * int64(fleet.TransferHeatWatts*min(1, float64(window.byteCount)/fullRateBytes))
 }
 
 // meterCell returns a cell's total draw and heat. Under a limit below the safety share, safety loads get the limit.

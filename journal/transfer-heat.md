@@ -1,0 +1,35 @@
+# Transfer heat under delays
+
+## Problem
+
+A wave of 80 platforms at 800 tasks a second (seed 7, 400 cells per process, busy CPUs, no fault and no cut) metered one
+sample of 1,900.472 W against a heat limit of 1,900 W. Its history was not kept, so the causes below come from reading the
+code, and which of them occurred is unknown. The first fits best.
+
+At 100 Mb/s, one watt is 83 KB in a second. A full cell leaves 9.4 W for reception and uses 90% of it, so its margin is 78 KB.
+Only a token bucket paced reception, and it knows neither when bytes arrive nor which draw the hardware holds.
+
+| Order of delays | Fix |
+| --- | --- |
+| A job ends or is shed, and the receive rate rises at once, but the lower draw waits behind the sensor request in flight. | Requests count the highest job heat that the hardware may hold, until it confirms a lower one. |
+| Answers are delayed, and then arrive on top of a second at the full rate. Each stream can have 64 KB or more unanswered. | A request waits until it, the unanswered ones and the last second's bytes fit in the free heat. |
+| The cell counts its recent bytes, is descheduled while the limiter keeps granting, and then starts a job. | A request is counted first, and then checked under the cell's mutex. |
+| A transfer fails, and its unanswered bytes stop counting, although the backplane delivers them. | They count as received at that moment. |
+| The simulator's window was ten ticks, so after a stall it added bytes older than 1.2 s to a new draw, and missed newer ones. | The window is exactly one second, and is measured again with each draw. |
+| The proxy metered a slice after writing it, possibly long after the agent had read it. | It meters before the write. |
+
+The checker is unchanged.
+
+## Options not taken
+
+- A larger margin, or a fixed delay before a higher rate: any constant loses to a longer stall, and slows every transfer.
+- Counting unanswered requests in full. A sender that yields to an evacuation, or a hop that waits for its own upstream, leaves
+  requests unanswered indefinitely. They would block the evacuation, and two chains that cross could deadlock. They count
+  for at most 75% of the free heat.
+
+## Remaining limits
+
+- A full cell with more than 75% of its free heat unanswered (ten stalled streams at 100 Mb/s) can still exceed its
+  limit, if all of them answer within one second while another stream is active.
+- Handshakes, offers and the requests that a sending cell receives are not paced. They matter only if the jobs leave less
+  heat than they cause, which takes 83 KB a second for the first watt.
