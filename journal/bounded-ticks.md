@@ -53,5 +53,5 @@ planner now rations those too.
 ## The wave's late p99
 
 We expected the planner to explain it. It takes a tenth of a core late in the wave, of which publications are the largest part: all
-ramping cells publish in the same instant, 2,850 of them. Each had copied its timeline five times, for about 20 us; in place it takes about 13.
-That still makes one burst of 35 ms a second.
+ramping cells publish in the same instant, 2,850 of them. Each had copied its timeline five times, for about 20 us; in place, on a quieter machine, it takes about 13.
+That still makes one burst of 35 ms a second. This is the model's behavior; we did not confirm it on a cluster.
