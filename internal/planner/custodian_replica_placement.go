@@ -18,8 +18,12 @@ const (
 	diskFaultDuration = 10_000
 )
 
-// maxSmallObjectBytes is the size up to which connecting to a holder costs about as much as sending to it.
-const maxSmallObjectBytes = 2 << 20
+const (
+	// maxSmallObjectBytes is the size up to which connecting to a holder costs about as much CPU time as sending to it.
+	maxSmallObjectBytes = 2 << 20
+	// An object that takes over maxSmallObjectLinkTime milliseconds of a backplane is not small at any size.
+	maxSmallObjectLinkTime = 200
+)
 
 // computeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
@@ -128,7 +132,7 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 	var best *ledger.Cell
 	bestCost := 0
 	platformCount := uint64(len(c.platforms))
-	offset := hashPlacement(object, holders)
+	offset := c.hashPlacement(object, holders)
 	firstIndex := c.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := c.platforms[(firstIndex+index)%platformCount]
@@ -217,8 +221,8 @@ func hasJobsToEvacuate(cell *ledger.Cell) bool {
 // hashPlacement returns the number that selects an object's holders. Large objects
 // are spread over the fleet. The small ones of a cell all get the same holders, so
 // that their transfers find an open connection.
-func hashPlacement(object *ledgerpb.Object, holders []string) uint64 {
-	if object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 {
+func (c *custodian) hashPlacement(object *ledgerpb.Object, holders []string) uint64 {
+	if object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 || c.estimateTransferTime(holders[0], object.ReservedBytes) > maxSmallObjectLinkTime {
 		return hashID(object.Id)
 	}
 	return hashID(xxhash.Sum64String(holders[0]))

@@ -24,11 +24,13 @@ type dataPlane struct {
 	planner *planner.Planner
 	now     int64
 	silent  map[string]bool
+	// backplaneRate is what publish reports, in bytes per second.
+	backplaneRate int64
 }
 
 func newDataPlane(t *testing.T, platformCount, cellsPerPlatform int) *dataPlane {
 	state := ledger.NewState()
-	d := &dataPlane{T: t, state: state, planner: planner.New(state), now: 1_000_000, silent: map[string]bool{}}
+	d := &dataPlane{backplaneRate: 12.5e6, T: t, state: state, planner: planner.New(state), now: 1_000_000, silent: map[string]bool{}}
 	d.planner.BecomeLeader(d.now)
 	for index := range platformCount * cellsPerPlatform {
 		name := fmt.Sprintf("p%d-c%d", index/cellsPerPlatform, index%cellsPerPlatform)
@@ -80,7 +82,7 @@ func (d *dataPlane) publish(cell string, isDegraded bool) {
 	d.execute(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{Publications: []*pb.Publication{{
 		Cell: cell, Platform: cell[:2], Telemetry: &pb.Telemetry{
 			Sequence: d.state.Sequence(), ValidUntil: d.now + 100*hour, PowerLimit: 2e6, HeatLimit: 1.9e6, RatedPower: 2e6, RatedHeat: 1.9e6,
-			SafetyPower: 2e5, SafetyHeat: 2e5, BackplaneBytesPerSecond: 12.5e6, TransferHeat: 1.5e5, Degraded: isDegraded,
+			SafetyPower: 2e5, SafetyHeat: 2e5, BackplaneBytesPerSecond: d.backplaneRate, TransferHeat: 1.5e5, Degraded: isDegraded,
 		},
 	}}}}}, pb.Refusal_REFUSAL_NONE)
 }
@@ -536,6 +538,24 @@ func TestEvacuationSpreadsMovesAndPostponesRepairs(t *testing.T) {
 	}
 	if count := d.state.Cell("p0-c0").ObjectCount(); count != 0 {
 		t.Errorf("copies left on the source = %d, expected 0", count)
+	}
+}
+
+func TestSmallObjectsShareHoldersOnlyIfTheBackplaneCarriesThemQuickly(t *testing.T) {
+	for backplaneRate, expectedCount := range map[int64]int{12.5e6: 1, 5e6: 2} {
+		d := newDataPlane(t, 3, 2)
+		d.backplaneRate = backplaneRate
+		d.publish("p0-c0", false)
+		platforms := map[string]bool{}
+		for range 8 {
+			id := d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes = 1e6 })
+			for _, replica := range d.state.Object(id).Replicas {
+				platforms[replica.Cell[:2]] = true
+			}
+		}
+		if delete(platforms, "p0"); len(platforms) != expectedCount {
+			t.Errorf("with backplaneRate=%d, the holders' platforms = %v, expected %d", backplaneRate, platforms, expectedCount)
+		}
 	}
 }
 
