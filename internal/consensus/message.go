@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
@@ -38,6 +39,9 @@ func (n *Node) newHeader() *consensuspb.Header {
 }
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
+	if message.GetTo() == raft.None {
+		return // the response to commitNewestMembership
+	}
 	to, stored := n.peers.getName(message.GetTo()), n.storage.removePlaceholders(message)
 	n.messages = append(n.messages, Message{From: n.name, To: to, Header: n.newHeader(), Raft: message, stored: stored})
 }

@@ -178,19 +178,17 @@ func (n *Node) isIdle() bool {
 }
 
 // commitNewestMembership applies a membership change that this log holds, and that only
-// a peer knows to be committed. Without it, an election may need the vote, or the
-// candidacy, of a replica that Raft here still takes for a learner. Raft accepts a commit
-// index only from a leader or at its start, so this starts a new incarnation. An
-// active voter keeps its own, since it can be part of an ordinary majority.
+// a peer knows to be committed. Without it, an election may need a voter that Raft here
+// still takes for a learner, or wait for one that was removed. Raft accepts a commit
+// index only from a leader, so this steps a heartbeat whose sender is raft.None.
 func (n *Node) commitNewestMembership() {
 	change := Position{Index: n.newestMembership.GetIndex(), Term: n.newestMembership.GetTerm()}
 	if change.Index <= n.state.Commit || n.leader != "" || n.uptime-n.election.leaderHeardAt < peerTimeout {
 		return
 	}
-	isActiveVoter := n.recovery.standing == StandingActive && isVoter(n.membership, n.name)
-	if !isActiveVoter && n.isIdle() && n.snapshotPhase == snapshotIdle && n.generation == n.newestMembership.GetGeneration() && n.storage.hasEntry(change) {
-		n.state.Commit = change.Index
-		n.startIncarnation()
+	if n.snapshotPhase == snapshotIdle && n.generation == n.newestMembership.GetGeneration() && n.storage.hasEntry(change) {
+		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(n.state.Term), Commit: new(change.Index)})
+		n.advance()
 	}
 }
 

@@ -255,6 +255,32 @@ func TestPowerLossJustAfterPromotionElectsLeader(t *testing.T) {
 	})
 }
 
+// The last two voters are a majority only of the membership whose commit they missed.
+func TestLeaderFailureJustAfterRemovalElectsSuccessor(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		if c.voterCount != 5 {
+			return
+		}
+		followers := c.listFollowers(leader)
+		for _, removed := range followers[:2] {
+			c.runFor(time.Second)
+			lastIndex := leader.Status().LastIndex
+			c.waitUntil(5*time.Second, "the leader has proposed the removal", func() bool {
+				leader.server.process.Run(func() { _, _ = leader.ChangeMembership(consensus.RemoveMember, removed.name, consensus.Survey{}) })
+				return leader.Status().LastIndex > lastIndex
+			})
+		}
+		for _, follower := range followers[2:] {
+			c.network.Block(leader.server.name, follower.name)
+		}
+		c.runFor(500 * time.Millisecond)
+		for _, stopped := range []*server{leader.server, followers[0], followers[1]} {
+			stopped.crash(true)
+		}
+		c.waitUntil(10*time.Second, "a remaining voter is the ready leader", func() bool { return c.findLeader(0) != nil })
+	})
+}
+
 func TestClusterPowerLossRecoversWithExtendedQuorum(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
 		majority := c.voterCount/2 + 1
