@@ -68,9 +68,11 @@ func listMutations() []mutation {
 			{"checkpoint/types.go", "actual != c.digest {", "actual != c.digest && false {"},
 		}},
 		{name: "cursor-expiry", processTest: "Watcher", edits: []edit{
+			{"store/feed.go", "after < progress.FeedFloor {", "after < progress.FeedFloor && false {"},
 			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
 		}},
-		{name: "submission-gate", processTest: "Overload", edits: []edit{
+		{name: "submission-gate-and-pacer", processTest: "Overload", edits: []edit{
+			{"gateway/pacer.go", "admittedCount == p.batchSize {", "false {"},
 			{"server/submission_gate.go", "return share.heldCount == 0 ||", "return true ||"},
 		}},
 	}
