@@ -27,6 +27,7 @@ const (
 	maxImmediateAttempts = 3
 	// Only maxStalledCalls calls keep retrying for longer than stallTimeout, which covers a failover.
 	// Each holds a goroutine, so more would let one shard's outage slow a process's calls to the others.
+	// The bound does not apply while no shard answers, since it would then protect nothing.
 	maxStalledCalls = 4096
 	stallTimeout    = 2 * time.Second
 	// slowLinkBytesPerSecond sets the extra time that a large request gets.
@@ -71,7 +72,9 @@ type unaryCall struct {
 	startedAt      int64
 	// credits is pool.resendCredits while the next attempt waits for one, and otherwise nil.
 	credits <-chan struct{}
-	// isStalled is true if the call holds one of pool.stalledCalls.
+	// wasAnyShardAnswering is as of startedAt.
+	wasAnyShardAnswering bool
+	// isStalled is true if the call is part of pool.stalledCallCount.
 	isStalled bool
 }
 
@@ -92,17 +95,21 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	shard := c.findRequestShard(request)
 	call := &unaryCall{
 		client: c, pool: c.pool, shard: shard, route: c.pool.findRoute(shard), method: method, request: request, response: response.(proto.Message),
-		options:        append([]grpc.CallOption{c.token}, options...),
-		startedAt:      c.pool.readClock(),
-		finished:       make(chan *attempt),
-		silenceTimeout: selectSilenceTimeout(method, request),
+		options:              append([]grpc.CallOption{c.token}, options...),
+		startedAt:            c.pool.readClock(),
+		wasAnyShardAnswering: shard != noShard && c.pool.isAnyShardAnswering(),
+		finished:             make(chan *attempt),
+		silenceTimeout:       selectSilenceTimeout(method, request),
 	}
 	call.timer = time.NewTimer(call.silenceTimeout)
 	defer call.timer.Stop()
 	answer, err := call.awaitAnswer(ctx)
 	cancelAttempts()
 	if call.isStalled {
-		c.pool.stalledCalls.Release(1)
+		c.pool.stalledCallCount.Add(-1)
+	}
+	if err == nil && call.shard != noShard {
+		c.pool.lastShardAnswerAt.Store(c.pool.readClock())
 	}
 	// The caller may reuse request and response once no attempt holds them.
 	for range call.busyServers {
@@ -228,8 +235,13 @@ func (u *unaryCall) admitWait() bool {
 	if u.isStalled || u.shard == noShard || status.Code(u.lastErr) != codes.Unavailable || !u.pool.isStalledSince(u.startedAt) {
 		return true
 	}
-	u.isStalled = u.pool.stalledCalls.TryAcquire(1)
-	return u.isStalled
+	u.isStalled = true
+	// Answers at both ends of the wait tell a partial outage from the start or the end of a total one.
+	return u.pool.stalledCallCount.Add(1) <= maxStalledCalls || !u.wasAnyShardAnswering || !u.pool.isAnyShardAnswering()
+}
+
+func (p *endpointPool) isAnyShardAnswering() bool {
+	return !p.isStalledSince(p.lastShardAnswerAt.Load())
 }
 
 // explainInterruption prefers the error that used up the time to a bare "deadline exceeded".

@@ -181,7 +181,11 @@ func newRecoveringServer(hasRecovered *atomic.Bool) *fakeServer {
 	}}
 }
 
-func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) {
+func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) { checkStalledCalls(t, true) }
+
+func TestEveryCallWaitsWhileNoShardAnswers(t *testing.T) { checkStalledCalls(t, false) }
+
+func checkStalledCalls(t *testing.T, isOtherShardAnswering bool) {
 	t.Parallel()
 	const excessCount = 100
 	var hasRecovered atomic.Bool
@@ -190,21 +194,32 @@ func TestCallsThatWaitForAnUnavailableShardAreBounded(t *testing.T) {
 		c.pool.replaceRoutes(&umbrav1.GetRoutesResponse{Slots: make([]uint32, slot.Count), Leaders: []string{address, ""}})
 	}
 	setLeader("")
+	refusedCount := 0
+	if isOtherShardAnswering {
+		refusedCount = excessCount
+		c.pool.lastShardAnswerAt.Store(int64(time.Hour))
+	}
 	errs := make(chan error, maxStalledCalls+excessCount)
 	for range cap(errs) {
 		go func() { errs <- callGetTask(t.Context(), c) }()
 	}
+	for len(errs) == 0 && c.pool.stalledCallCount.Load() < int64(cap(errs)) {
+		time.Sleep(10 * time.Millisecond)
+	}
 	for index := range cap(errs) {
-		if index == excessCount {
+		if index == refusedCount {
 			hasRecovered.Store(true)
 			setLeader(c.pool.endpoints[0].address)
 		}
-		if err := <-errs; (err == nil) != (index >= excessCount) {
-			t.Fatalf("error of call %d = %v, expected the first %d to fail and the others to succeed", index, err, excessCount)
+		if err := <-errs; (err == nil) != (index >= refusedCount) {
+			t.Fatalf("error of call %d = %v, expected the first %d to fail and the others to succeed", index, err, refusedCount)
 		}
 	}
-	if !c.pool.stalledCalls.TryAcquire(maxStalledCalls) {
+	if c.pool.stalledCallCount.Load() != 0 {
 		t.Error("a finished call still counts as stalled")
+	}
+	if c.pool.lastShardAnswerAt.Load() == 0 {
+		t.Error("lastShardAnswerAt = 0, expected the time of the last answer")
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
@@ -50,10 +49,11 @@ type endpointPool struct {
 	// routes is nil until a server has hinted at several shards, or a SubmitStream has opened.
 	routes atomic.Pointer[routeTable]
 	// lastStallAt is the last time at which a call had to resend after stallTimeout.
-	lastStallAt   atomic.Int64
-	lastTrialAt   atomic.Int64
-	stalledCalls  *semaphore.Weighted
-	resendCredits chan struct{}
+	lastStallAt       atomic.Int64
+	lastTrialAt       atomic.Int64
+	lastShardAnswerAt atomic.Int64
+	stalledCallCount  atomic.Int64
+	resendCredits     chan struct{}
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 }
@@ -77,7 +77,7 @@ func NewDialOptions(tlsConfig *tls.Config) []grpc.DialOption {
 }
 
 func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []grpc.DialOption) (*endpointPool, error) {
-	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod), stalledCalls: semaphore.NewWeighted(maxStalledCalls)}
+	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod)}
 	pool.resendCredits = make(chan struct{}, maxResendCredits)
 	pool.addResendCredits(maxResendCredits)
 	options := append(NewDialOptions(tlsConfig), extraOptions...)

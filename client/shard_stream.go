@@ -213,6 +213,7 @@ func (s *shardStream) trackAvailability(answered []*Submission) {
 	case len(answered) == 0:
 	case slices.ContainsFunc(answered, func(submission *Submission) bool { return status.Code(submission.Err) != codes.Unavailable }):
 		s.unavailableSince = 0
+		s.queue.client.pool.lastShardAnswerAt.Store(now)
 		s.queue.outage.Store(nil)
 	case s.unavailableSince == 0:
 		s.unavailableSince = now
