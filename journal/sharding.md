@@ -92,6 +92,11 @@ A tenant that already had shares used to wait for its turn in that rotation. The
 starts at 1: with 3,000 quotas a turn comes every 94 s, and until then the tenant's calls are refused. Such tenants are now listed too, so the
 next round serves up to 32 of them. Dividing every quota before the shard opens would have covered only that one cause of a wrong share.
 
+The audit then found 13 live tasks under a quota of 12. A share was never below 1, because 0 selects the default. That is nothing in
+milliwatts or bytes, but a whole task. A shard can now have a share of no tasks, and a refused task counts as waiting for 10 s, so
+that a quota below the number of shards still moves to where it is needed. The first version timed those 10 s on the ledger's
+clock, which stands still on an idle shard; the new test hung on it.
+
 ## Listings
 
 A sorted listing merges the shards. The first version read a full page from every shard for each page

@@ -48,8 +48,8 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}
 	owner := p.getTenant(command.Tenant)
-	if limit := p.getQuota(command.Tenant).liveTasks; owner.countQuotaTasks() >= limit {
-		p.noteShortfall(command.Tenant, 0)
+	if limit := max(0, p.getQuota(command.Tenant).liveTasks); owner.countQuotaTasks() >= limit {
+		p.noteShortfall(command.Tenant, shortfall{taskCount: 1})
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
 			command.Tenant, owner.liveTasks, owner.countQuotaTasks(), limit)
 	}

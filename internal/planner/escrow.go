@@ -12,7 +12,7 @@ import (
 // A tenant's share of the default quota is even, and needs no record, until it
 // falls short. The servers then give the tenant shares of its own, and move them to where they are needed.
 const (
-	// maxListedShortfalls bounds the work of ListShortTenants.
+	// maxListedShortfalls bounds the listed tenants that have no shares.
 	maxListedShortfalls = 256
 	// maxListedShareholders keeps the tenants that have used up their totals from crowding out the others.
 	maxListedShareholders = 32
@@ -20,13 +20,17 @@ const (
 	shortfallLifetime = 10_000
 )
 
+// NoTasks is a share of no live tasks, since 0 selects the default. The other
+// limits need no such value: their least share, 1, is too small to use.
+const NoTasks = -1
+
 // shortfallIndex holds the last shortfall of each tenant that has had one.
 type shortfallIndex = btree.Map[string, shortfall]
 
 type shortfall struct {
 	time int64
-	// storageBytes is the size of a refused artifact, or 0.
-	storageBytes int64
+	// storageBytes is the size of a refused artifact, and taskCount is 1 after a refused task.
+	storageBytes, taskCount int64
 }
 
 // AddQuotaDefaults returns the cluster-wide limits that apply under policy to a tenant that has the quota own, which may be nil.
@@ -51,41 +55,50 @@ func ComputeEvenShare(limit int64, policy *ledgerpb.Policy) int64 {
 	return max(1, limit/int64(policy.ShardCount))
 }
 
+// computeEvenTaskShare returns one shard's part of the default limit on live tasks.
+func computeEvenTaskShare(policy *ledgerpb.Policy) int64 {
+	return cmp.Or(cmp.Or(policy.DefaultQuota.GetLiveTasks(), DefaultLiveTasks)/int64(max(1, policy.ShardCount)), NoTasks)
+}
+
 // getTotalQuota returns the limits up to which the tenant's share can grow.
 func (p *Planner) getTotalQuota(name string) *ledgerpb.Quota {
 	own := p.state.Quota(name)
 	return AddQuotaDefaults(cmp.Or(own.GetTotal(), own), p.state.Policy())
 }
 
-func (p *Planner) noteShortfall(name string, storageBytes int64) {
-	if _, isNoted := p.shortfalls.Get(name); p.state.Policy().ShardCount > 1 && (!isNoted || storageBytes > 0) {
-		p.shortfalls.Set(name, shortfall{p.state.Time(), storageBytes})
+// noteShortfall records that the tenant's share has refused the amounts in refused, or has only made a task wait.
+func (p *Planner) noteShortfall(name string, refused shortfall) {
+	if _, isNoted := p.shortfalls.Get(name); p.state.Policy().ShardCount > 1 && (!isNoted || refused != shortfall{}) {
+		recent := p.getRecentShortfall(name)
+		p.shortfalls.Set(name, shortfall{p.getTime(), cmp.Or(refused.storageBytes, recent.storageBytes), cmp.Or(refused.taskCount, recent.taskCount)})
 	}
 }
 
-func (p *Planner) getRefusedStorage(name string) int64 {
-	if last, _ := p.shortfalls.Get(name); p.state.Time()-last.time < shortfallLifetime {
-		return last.storageBytes
+func (p *Planner) getRecentShortfall(name string) shortfall {
+	if last, _ := p.shortfalls.Get(name); p.getTime()-last.time < shortfallLifetime {
+		return last
 	}
-	return 0
+	return shortfall{}
 }
 
-// ListShortTenants returns tenants that this shard's share has held back. One without
-// shares of its own is listed until it gets them, and any other at most once for each shortfall.
+// ListShortTenants returns tenants that this shard's share has held back. One without shares of its
+// own is listed until it gets them. Any other is listed once, or while a refusal counts as waiting.
 func (p *Planner) ListShortTenants() (names []string) {
-	var settled []string
+	var shareholders []string
 	p.shortfalls.Scan(func(name string, _ shortfall) bool {
 		if p.state.Quota(name).GetTotal() == nil {
 			names = append(names, name)
-		} else if p.getRefusedStorage(name) == 0 {
-			settled = append(settled, name)
+		} else {
+			shareholders = append(shareholders, name)
 		}
-		return len(names)+len(settled) < maxListedShortfalls
+		return len(names) < maxListedShortfalls
 	})
-	for _, name := range settled {
-		p.shortfalls.Delete(name)
+	for _, name := range shareholders {
+		if recent := p.getRecentShortfall(name); recent.storageBytes+recent.taskCount == 0 {
+			p.shortfalls.Delete(name)
+		}
 	}
-	return append(names, settled[:min(len(settled), maxListedShareholders)]...)
+	return append(names, shareholders[:min(len(shareholders), maxListedShareholders)]...)
 }
 
 // checkStorageQuota returns the refusal of an artifact that exceeds this shard's share, or nil.
@@ -97,7 +110,7 @@ func (p *Planner) checkStorageQuota(name string, usedBytes, sizeBytes int64) *le
 	case usedBytes+sizeBytes > total:
 		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
 	default:
-		p.noteShortfall(name, sizeBytes)
+		p.noteShortfall(name, shortfall{storageBytes: sizeBytes})
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",
 			sizeBytes, usedBytes, share)
 	}

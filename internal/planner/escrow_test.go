@@ -7,7 +7,7 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-func TestTenantThatItsOwnShareHoldsBackIsListedOnce(t *testing.T) {
+func TestTenantThatItsOwnShareHoldsBackIsListedWhileItWaits(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	s.setPolicy(&pb.Policy{ShardCount: 2})
 	s.setQuota(&pb.Quota{Tenant: "default", LiveTasks: 1, Total: &pb.Quota{Tenant: "default", LiveTasks: 100}})
@@ -17,5 +17,10 @@ func TestTenantThatItsOwnShareHoldsBackIsListedOnce(t *testing.T) {
 	expectEqual(t, "refusal", s.tryCommand(newSubmitCommand("b", s.newSpec(1, minute, hour))).Refusal, pb.Refusal_REFUSAL_EXHAUSTED)
 
 	expectEqual(t, "short tenants", strings.Join(s.planner.ListShortTenants(), ","), "default")
-	expectEqual(t, "short tenants in the next listing", len(s.planner.ListShortTenants()), 0)
+	_, waiting := s.planner.MeasureTenant("default")
+	expectEqual(t, "waiting tasks", waiting.LiveTasks, 1)
+	s.advance(shortfallLifetime)
+	s.cancel("a")
+	s.planner.ListShortTenants()
+	expectEqual(t, "short tenants after the refusal has expired", len(s.planner.ListShortTenants()), 0)
 }

@@ -24,15 +24,16 @@ const Never = timeline.Forever
 //
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
-	state       *ledger.State
-	custodian   *custodian
-	fleet       fleet
-	tenants     tenantIndex
-	shortfalls  shortfallIndex
-	backlog     backlog
-	margins     margins
-	relocations relocations
-	scratch     scratch
+	state        *ledger.State
+	custodian    *custodian
+	fleet        fleet
+	tenants      tenantIndex
+	shortfalls   shortfallIndex
+	lastTickTime int64
+	backlog      backlog
+	margins      margins
+	relocations  relocations
+	scratch      scratch
 	// draftScratch has the buffers of each concurrent draft.
 	draftScratch *[maxLimitUpdates]scratch
 	executor     Executor
@@ -202,6 +203,7 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 // Tick does a bounded amount of the work that is due by now. If more remains,
 // NextWakeTime is at most now afterwards.
 func (p *Planner) Tick(now int64) {
+	p.lastTickTime = now
 	now = max(now, p.state.Time())
 	p.effortRate.update(now, p.getEffort())
 	tickLimit := p.getEffort() + tickEffort
@@ -279,3 +281,6 @@ func (p *Planner) commitResult(transaction *ledgerpb.Transaction, result *ledger
 func refuse(refusal ledgerpb.Refusal, format string, arguments ...any) *ledgerpb.Result {
 	return &ledgerpb.Result{Refusal: refusal, Message: fmt.Sprintf(format, arguments...)}
 }
+
+// getTime returns a recent time, also on a shard that has had no transaction for a while.
+func (p *Planner) getTime() int64 { return max(p.state.Time(), p.lastTickTime) }

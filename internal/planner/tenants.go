@@ -82,7 +82,7 @@ func (p *Planner) getQuota(name string) quota {
 		reservedWork:  cmp.Or(own.GetReservedWork(), ComputeEvenShare(shared.GetReservedWork(), policy)),
 		criticalPower: cmp.Or(own.GetCriticalPower(), ComputeEvenShare(shared.GetCriticalPower(), policy)),
 		weight:        cmp.Or(own.GetWeight(), shared.GetWeight(), 1),
-		liveTasks:     cmp.Or(own.GetLiveTasks(), ComputeEvenShare(cmp.Or(shared.GetLiveTasks(), DefaultLiveTasks), policy)),
+		liveTasks:     cmp.Or(own.GetLiveTasks(), computeEvenTaskShare(policy)),
 	}
 }
 
@@ -247,7 +247,7 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 	}
 	why, isExceeded := p.getQuota(owner.name).check(task, owner)
 	if isExceeded {
-		p.noteShortfall(owner.name, 0)
+		p.noteShortfall(owner.name, shortfall{})
 	}
 	return why, isExceeded
 }

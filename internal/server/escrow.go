@@ -34,6 +34,9 @@ const (
 	maxAmount = math.MaxInt64 / 2
 )
 
+// leastShare stands for a share of nothing, because 0 would select the default.
+var leastShare = &ledgerpb.Quota{RunningPower: 1, ReservedWork: 1, CriticalPower: 1, LiveTasks: planner.NoTasks, StorageBytes: 1}
+
 // account is a tenant's position on one shard. held and waiting use a Quota's fields as amounts.
 type account struct {
 	share         *ledgerpb.Quota
@@ -104,8 +107,7 @@ func (s *Server) readEscrow(ctx context.Context, tenant string, shardCount uint3
 
 // divideAmount splits total among shards. Each keeps what it holds; waiting
 // amounts are then granted whole, smallest first, so that a quota too small for
-// everything still runs something; and the rest is spread evenly. A share is at
-// least 1, because 0 would select the default.
+// everything still runs something; and the rest is spread evenly.
 func divideAmount(total int64, held, waiting []int64) []int64 {
 	shares, spare := make([]int64, len(held)), total
 	order := make([]int, len(held))
@@ -121,7 +123,7 @@ func divideAmount(total int64, held, waiting []int64) []int64 {
 	}
 	for position, shard := range order {
 		granted := spare / int64(len(order)-position)
-		shares[shard], spare = max(1, shares[shard]+granted), spare-granted
+		shares[shard], spare = shares[shard]+granted, spare-granted
 	}
 	return shares
 }
@@ -154,7 +156,7 @@ func computeShares(total *ledgerpb.Quota, accounts []account, isRaising bool) []
 				raise := min(max(0, target-claimed), unclaimed)
 				share, unclaimed = max(present[shard], min(target, claimed)+raise), unclaimed-raise
 			}
-			*listDimensions(shares[shard])[index] = share
+			*listDimensions(shares[shard])[index] = cmp.Or(share, *listDimensions(leastShare)[index])
 		}
 	}
 	return shares
@@ -267,8 +269,8 @@ func (s *Server) prepareLastShard(ctx context.Context) error {
 	for _, total := range totals {
 		share := planner.AddQuotaDefaults(total, policy)
 		share.Weight, share.Total = total.Weight, total
-		for _, dimension := range listDimensions(share) {
-			*dimension = min(*dimension, 1)
+		for index, dimension := range listDimensions(share) {
+			*dimension = min(*dimension, *listDimensions(leastShare)[index])
 		}
 		commands = append(commands, newShareCommand(read.Sequence, share))
 	}

@@ -161,6 +161,21 @@ func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *tes
 	clustertest.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(requireValue(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
 }
 
+func TestLimitOfOneLiveTaskHoldsAcrossShardsAndMovesBetweenThem(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTwoShards(t), t.Context()
+	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 1}}}))
+	firstID, secondID := c.listRequestIDs(0, 1)[0], c.listRequestIDs(1, 1)[0]
+	requireValue(c.tenant.Submit(ctx, firstID, newTestSpec(10, "p0")))
+
+	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
+	_, err := direct.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: secondID, Spec: newTestSpec(10, "p1")}, token)
+	requireCode(t, codes.ResourceExhausted, err)
+
+	requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: firstID}))
+	requireValue(c.tenant.Submit(ctx, secondID, newTestSpec(10, "p1")))
+}
+
 func TestSubmitStreamLeavesAnIsolatedLeader(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 3, provision.Options{})
