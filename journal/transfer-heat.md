@@ -3,8 +3,9 @@
 ## Problem
 
 A wave of 80 platforms at 800 tasks a second (seed 7, 400 cells per process, busy CPUs, no fault and no cut) metered one
-sample of 1,900.472 W against a heat limit of 1,900 W. Its history was not kept, so the causes below come from reading the
-code, and which of them occurred is unknown. The first fits best.
+sample of 1,900.472 W against a heat limit of 1,900 W. The causes below come from reading the code. A later run at `18c4136`
+showed the first: a cell at 1,899.999 W shed a job for a push at 28.891 s, had 111 KB metered as 1 W at 28.903 s, and its lower
+draw arrived at 28.914 s.
 
 At 100 Mb/s, one watt is 83 KB in a second. A full cell leaves 9.4 W for reception and uses 90% of it, so its margin is 78 KB.
 Only a token bucket paced reception, and it knows neither when bytes arrive nor which draw the hardware holds.
@@ -19,6 +20,20 @@ Only a token bucket paced reception, and it knows neither when bytes arrive nor 
 | The proxy metered a slice after writing it, possibly long after the agent had read it. | It meters before the write. |
 
 The checker is unchanged.
+
+## Measurements
+
+The same wave on machines of 8 cores with 8 busy loops, three machines for each version, one run of each case on each.
+The fixes were measured together.
+
+| Case | `18c4136` | With the fixes |
+| --- | --- | --- |
+| Runs with `metered_over_limit`, simulator stopped for 0.4 s of every 2 s | 3 of 3 | 0 of 3 |
+| Runs with `reserved_over_limit`, in the same runs | 2 of 3 | 1 of 3 |
+| Runs with any finding, simulator not stopped | 0 of 3 | 0 of 3 |
+| Cold evacuation without busy loops (wire time 24 s) | 24.51 to 24.62 s | 24.57 to 24.61 s |
+
+The `reserved_over_limit` findings were not traced. The stops, of which the checker was not told, also delay the publication of limits.
 
 ## Options not taken
 
