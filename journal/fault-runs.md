@@ -159,3 +159,54 @@ Acknowledging the events would settle it, and is not done.
 | The link outage of 10 minutes and the quorum outage, on one shard | `25a56e4` | Passed, on two cores. Their three-shard forms were not repeated. |
 | The 11 mutations of the deterministic packages; the models | `5c11445` | Each mutation was caught; each model holds, and fails without each mechanism |
 | The 5 newer mutations | `891be93` | Each was caught |
+
+## The release candidate
+
+The tests with `-faults.long` ran at `18c4136` on four idle virtual machines of 8 cores. The 45 handoff runs, the 8 random runs, the 9 short runs on one or two shards and on three,
+both link outages and the quorum outage on one shard passed. Two cases failed.
+
+### An evacuation through one platform
+
+`jobs_rewrite_all_state` sent up to 1.6 times the state, which we had earlier put down to a starved host. On idle machines it failed in 4 of 10 runs, and as often at `f248feb`. Its history showed
+all eight jobs moving to one cell. Objects of up to 2 MiB share their holders, to reuse connections, and on this test's backplane of 40 Mb/s such an object takes 0.4 s. Every move
+crossed one backplane twice, behind the checkpoints of the jobs that had already arrived, so the pre-copies aged for a second instead of 0.2 s.
+
+An object now counts as small only if it also takes at most 0.2 s of the backplane (`851438a`). That value leaves backplanes of 100 Mb/s and more as they were measured; we did not search for the best one.
+
+| | Runs | Evacuation, s | Sent, MB (limit 12) | Failures |
+| --- | --- | --- | --- | --- |
+| Before | 10 | 7.2 to 8.1 | 11.2 to 12.7 | 4 |
+| After | 14 | 2.3 to 2.7 | 8.9 to 10.2 | 0 |
+
+The agent still plans a pre-copy by its own link's rate, so a congested receiver makes it send more than it expects.
+
+### Calls refused during a total outage
+
+The quorum outage on three shards left 907 requests unanswered. After 46 s, 4,096 calls were waiting in the client, and its new [bound](tenant-bounds.md) failed each further one after 2 s.
+That bound protects the calls to other shards, and there were none. A call is now refused only if some shard was answering both at its start and 2 s later (`3639f40`).
+The second moment alone would refuse calls just as the first shard returns.
+
+### Separate machines
+
+The layout and the faults were those of the second run above, at `18c4136` with seed 204. The scenario began 13 s after the faults' clock, so the first fault preceded the evacuation.
+
+| Time (s) | Fault |
+| --- | --- |
+| 28 to 35 | Power loss of the leader |
+| 35 to 142 | The first cell, with 81 jobs, is evacuated |
+| 45, 52 | The leader is destroyed, then a platform's machine |
+| 70 to 133 | A second cell, with 69 jobs, is evacuated |
+| 71 to 77 | Power loss of two platforms, the second cell's among them |
+| 86 to 94 | Power loss of all four remaining servers |
+| 110 to 124 | The leader is partitioned |
+
+There was no violation and no anomaly in 185,847 calls and 329,098 commits. All 86,552 requests were answered, goodput was 0.922, and all 150 jobs left their cells with their state.
+The longest gap in answers was 10.2 s. 28 tasks were still waiting at their deadline, which P4 allows only around a lost quorum.
+
+91 of the 152 canary jobs succeeded. The 60 on the second cell had no checkpoint when it lost power, so they restarted at 78 s and were still running their 170 s at the end. One had moved to
+the platform that was then destroyed, and was still suspended.
+
+The report gave the second evacuation a longest pause of 134 s, but by the jobs' events each ran again within 14 s of its first pause. We think that a start, stamped by another machine's clock, preceded its pause, so that
+the report paired that pause with a later start. That is neither confirmed nor fixed.
+
+A rehearsal about 25 minutes before that commit had a goodput of 0.919 and violated P2: a cell metered 1,901.3 W of heat against 1,900 W as the evacuation began. See [transfer-heat.md](transfer-heat.md).

@@ -100,3 +100,30 @@ with the true limit only after 5 s without a change, and limits rarely fell twic
 changes. Before the fix, that failed 2 of the 200 quick seeds.
 
 Checks of safety and of eventual liveness also cannot see a system that is needlessly unavailable during a fault. Measuring the share of time with a leader found the [livelock on slow disks](starvation.md#slow-disks).
+
+## The release candidate
+
+| Commit | Fleet seeds | Log seeds | Recovery seeds | Failures |
+| --- | --- | --- | --- | --- |
+| Just after `dd289e4`, the fix for promotions | 57,600 | 33,600 | 48,000 | None |
+| `18c4136` | 105,600 | 100,800 | 25,200 | Log seed 3021788 |
+| The code of `40183ff` | 105,000 | 105,000 | 35,000 | None |
+
+The first 20,160 log seeds of the second row had passed. In the failing one, the removal of one voter of four committed, and the leader's disk was rolled back before two followers had
+heard of the commit. They still counted four voters. The removed replica had the longest log, so they yielded to it, and it never campaigned. A scripted test shows that no rollback is needed:
+with the leader and the removed server both down, the two are a majority that does not know it.
+
+The fix for promotions had left out active voters on purpose. It raised the commit index by starting a new incarnation, which costs a replica its standing, and we had reasoned that
+an active voter can be part of an ordinary majority anyway. That holds for an addition, but not for a removal.
+
+| Option | Verdict |
+| --- | --- |
+| Do not yield to a removed replica | Addresses the seed, but not the scripted case. Not built. |
+| A new incarnation for active voters too | The two would then need the failed leader for an extended quorum. Not built. |
+| Give Raft the commit index in a heartbeat without a sender | Chosen. The replica keeps its standing, term and vote, and one rule serves every standing. |
+
+Two of the 18 mutations survived at `18c4136`.
+
+- **The expiry of a cursor.** The store had gained a second check, of the feed's floor. The mutation now removes both, and the same test catches it.
+- **The submission gate.** `TestOverloadWithImmediateRetries` passes without it on an idle machine of 8 cores. We guessed that the pacer covers for it, but the test also passes without both.
+  We did not find what does; the bound on received bytes is a candidate. The mutation now runs the gate's unit test, so no test on real processes shows that the gate is needed.

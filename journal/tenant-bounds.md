@@ -34,6 +34,8 @@ The first draft cancelled the call's context. grpc-go then sends `cancelled` by 
 During one shard's outage, 80,000 waiting calls saturated an open-loop client ([scale-out.md](scale-out.md)). A plain bound on waiting calls would fail requests in every election at a high
 rate. So only calls older than 2 s count, and 4,096 of those may wait. A unit test checks the bound; the run on separate machines was not repeated for this entry.
 
+The bound first applied in a total outage too, and [failed a long fault run](fault-runs.md#the-release-candidate). It now applies only while another shard answers.
+
 ## Also from rereading the caveats
 
 - During a restore, a task whose home had lost its pointer was `not_found`. The manual said so. A read now searches the other shards, as a submission did.

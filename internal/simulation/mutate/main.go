@@ -80,7 +80,7 @@ func runMutatedTests(m mutation) ([]string, error) {
 	}
 	arguments := []string{"./internal/simulation", "./internal/consensus/...", "./internal/ledger", "./internal/planner", "./internal/agent/core"}
 	if m.processTest != "" {
-		arguments = []string{"-count=1", "-run", m.processTest, "./internal/runner"}
+		arguments = []string{"-count=1", "-run", m.processTest, "./internal/runner", "./internal/server"}
 	}
 	command := exec.Command("go", append([]string{"test", "-json", "-vet=off"}, arguments...)...)
 	// Through the environment, the overlay also reaches the executable that the process tests build.

@@ -4,7 +4,7 @@ package main
 type mutation struct {
 	name  string
 	edits []edit
-	// processTest, if set, selects the tests of package runner to run instead of the deterministic ones.
+	// processTest, if set, selects the tests of the packages runner and server to run instead of the deterministic ones.
 	processTest string
 }
 
@@ -71,8 +71,7 @@ func listMutations() []mutation {
 			{"store/feed.go", "after < progress.FeedFloor {", "after < progress.FeedFloor && false {"},
 			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
 		}},
-		{name: "submission-gate-and-pacer", processTest: "Overload", edits: []edit{
-			{"gateway/pacer.go", "admittedCount == p.batchSize {", "false {"},
+		{name: "submission-gate", processTest: "TestGateHoldsBack", edits: []edit{
 			{"server/submission_gate.go", "return share.heldCount == 0 ||", "return true ||"},
 		}},
 	}
