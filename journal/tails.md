@@ -86,7 +86,7 @@ gets loaded messages, so it needed no new kind of disk work.
 
 **Collections** start every remaining spike. An idle mark worker neither steals goroutines nor runs timers, and a trace showed the p99 wait of a runnable goroutine
 rising from 0.2 to 1.4 ms. A timer descriptor that sent one worker through the scheduler every 100 µs, on alternate collections, left the median
-of a collection's worst latency at 44 to 47 ms either way. It was dropped. [shard-speed.md](shard-speed.md) has the prefaulting that helped.
+of a collection's worst latency at 44 to 47 ms either way. It was dropped. [store-writes.md](store-writes.md) has the prefaulting that helped.
 
 That pacing let an overloaded server on one thread peak at 1,571 to 1,854 MiB. We blamed the larger heap goal and scaled it with the
 processors, which gave 1,196 to 1,839. The cause was `runtime.GC`, which also sweeps and yields after each span, so the pacer was absent for seconds. It now waits
@@ -114,3 +114,17 @@ That first version cancelled every compaction of level 0 at a high rate, which t
 **Memory.** The Go heap did not grow. `pmap` showed glibc's arenas, which hold Pebble's cached blocks: a follower had four above 2 MiB after two minutes, with 18 MiB,
 and eleven after 26, with 73 MiB. There can be eight for each core. The process now has one. The second row also includes a redesign of the store, and a
 10-minute run with only this change was too short to show its own gain (about 355 against 365 MiB).
+
+At 18c4136 the disk's medians stayed within 485 to 517 MiB. Memory is 110 MiB higher, because of prefaulting, and rose by 1.5 to 3.8% from minutes 5-10 to 25-30,
+with no trend in the Go heap. We take that for a high-water mark of the prefaulted heap, but have not shown it.
+
+## Restarts with a million tasks
+
+At 18c4136, on five machines, at 20,000 requests a second. A killed leader was ready after 6.8, 9.5 and 7.1 s. When all three servers were killed, they were ready after
+9.4, 10.8, 10.1, 10.2, 9.1 and 9.4 s, so **three of six missed 10 s**. The servers opened their replicas in 5.1, 7.6 and 9.1 s, on machines of different
+speed, and the election needs all three. One goroutine indexes the records, which takes 2.7 s in `BenchmarkRestart`.
+
+**Unfixed:** after two of those six outages, the shard decided far less than it was offered. In a profile of one, the loop was saturated: 55% in
+`serveAlarms`, nearly all of it `retryStartedTask`, `moveTask` and `findRoom` decoding whole cells, 22% in `captureSchedules`, and 15% in commands. The other was followed
+by 50,000 requests a second, which the same machines otherwise sustain; it took four minutes to recover, and 7.2 of 18 million requests went unanswered. The load also
+resent 8 to 20 million refused requests in each outage.
