@@ -98,9 +98,9 @@ These machines are slow to touch memory for the first time, which may be why the
 stopped each cluster before its check had ended. Two of those histories show 3 acknowledged tasks as lost; each was acknowledged within
 0.2 s of the stop, and the watch never got it.
 
-## Scaling: the load's window, not the slowest machine
+## Scaling: the load's window, and then the slowest machine
 
-We had twice blamed the slowest machine. A control refuted that: five separate clusters of three, all saturated at the same time on the
+We had twice blamed the slowest machine. On one set of machines, a control refuted that: five separate clusters of three, all saturated at the same time on the
 same 15 machines, decided 126,000 to 146,000 a second each and 704,000 in all. The same build as one cluster decided 505,000, and the longest
 queue moved from server to server.
 
@@ -125,6 +125,11 @@ sent nothing to the other 14. Some shard of 15 is paused five times as often as 
 So the window is now 15,000 for each shard at every size. It no longer overloads the slowest shard, because a server's flow control holds
 a stream's excess in the client. A large window could flatter the result by letting a slow shard fall behind, so
 [throughput.md](../docs/throughput.md#scaling) also gives the slowest shard's rate. Nothing in the design changed.
+
+We took that for the whole answer, at about 4.5 times. The final passes, on a new set of machines, gave 3.6, 3.3 and 4.8. That set was less even:
+one machine lost a core to its host and decided 21,000 to 23,000 a second, and the queues now stayed at the same three servers. So the window was one cause,
+and the equal shares are the other. Slots weighted by measured speed, or overflow from a home whose queue is long, would address it. Neither is built.
+We did not run the two builds on the same machines, so a slower build is not excluded either.
 
 ## What a collection costs
 
@@ -189,6 +194,15 @@ In two runs, 96% of the sessions were back 8 and 6 s after the cut ended, and al
 became unreachable and none was fenced. We had hoped that most connections would outlive a short cut. Few did; we think that
 TCP's next retransmission, after about 6 s, comes too late.
 
+The final run had seven agents' machines, each with about 6 of 8 cores busy, and a load beside the simulator. 96% took 12 s and all 24 s, and no cell
+was lost after the cut. Its two checks were not clean.
+
+| Finding | What one of the two histories shows |
+| --- | --- |
+| 1,586 cells lost; 45 and 48 reported as spurious fences | All in the history's first 6 s, some 45 s before the cut. The load had started before the last agents first registered, and a cell is lost until then. We did not establish that this explains every one |
+| 2 successes without an exit event in each, under P3 | Both ran in one agent process, of which no event arrived in the last 8 s of the recording. Most other processes were at most 2 s behind. We infer a stalled sensor stream; the recording ended before it could show whether the events were resent |
+| 21 and 24 tasks reported as stuck | Not examined |
+
 The p99 with so many connections has another cause. At first we blamed the keepalives, which left in bursts of 800 every 100 ms.
 
 | 12,800 connections on 3 servers, one run each | p99, ms | Verdict |
@@ -228,6 +242,15 @@ Later we played the wave on 6,400 cells for 90 s, with five faults, on 16 cores.
 | With data in memory | 2 reservations 6 mW over the limit | A fault in the simulator, now fixed: during a rising ramp, a later forecast step carried a value that the cell had not sensed |
 | The same run | 1,486 jobs with state never committed their result | Transfers all pass through the simulator's one proxy. Dials timed out, and some processes ran out of their 20,000 file descriptors. Not fixed. |
 | With that fix, and 2% of the tasks with state instead of 10% | No violation | |
+
+Once descriptors were bounded, we repeated it with 10% of the tasks with state.
+
+| Run | Result | Cause |
+| --- | --- | --- |
+| 400 agent processes, on the machine's disk | Almost no commit from 18 s on; 243,841 unanswered; P2 and P4 late | Load average 3,400, with high I/O pressure. We infer that one disk cannot stand in for those of 6,400 cells and five servers |
+| The same with data in memory, on 16 shared cores | p50 27 s; P2 and P4 late; P1, P3 and P5 held | Not profiled |
+| 16 agent processes, on 16 shared cores | p99 7.9 s; 48 findings of P2 and 26 of P4, from 81 s on | No idle core: agents took up to 6.7, servers 6.9, the runner and the simulator 2.5, and other work the rest |
+| The same on the release candidate, without the other work | p99 313 ms, goodput 0.895; one sample 1 W over a heat limit | Probably the transfer heat that `9da2aeb` fixes. Not repeated since |
 
 ## Soaks
 
