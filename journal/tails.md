@@ -124,7 +124,12 @@ At 18c4136, on five machines, at 20,000 requests a second. A killed leader was r
 9.4, 10.8, 10.1, 10.2, 9.1 and 9.4 s, so **three of six missed 10 s**. The servers opened their replicas in 5.1, 7.6 and 9.1 s, on machines of different
 speed, and the election needs all three. One goroutine indexes the records, which takes 2.7 s in `BenchmarkRestart`.
 
-**Unfixed:** after two of those six outages, the shard decided far less than it was offered. In a profile of one, the loop was saturated: 55% in
+After two of those six outages, the shard decided far less than it was offered. In a profile of one, the loop was saturated: 55% in
 `serveAlarms`, nearly all of it `retryStartedTask`, `moveTask` and `findRoom` decoding whole cells, 22% in `captureSchedules`, and 15% in commands. The other was followed
 by 50,000 requests a second, which the same machines otherwise sustain; it took four minutes to recover, and 7.2 of 18 million requests went unanswered. The load also
 resent 8 to 20 million refused requests in each outage.
+
+Those searches ran in the alarms' queue, ahead of rejections. A planner whose ticks have left required work for 1 s now displaces nothing for a started task,
+unless that is critical. In a model with stalled jobs on one full platform (`TestSearchesForRoomDoNotDelayAlarmsWithoutBound`), the longest stretch with due alarms fell
+from 4.8 s, beyond the rejection margin of 3 s, to 1.0 s. The total effort hardly changed. A first version compared the oldest alarm with the clock, but a late report
+creates an alarm that is already seconds old. The outages on five machines were not repeated.

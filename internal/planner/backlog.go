@@ -41,6 +41,8 @@ type backlog struct {
 	// optionalRetries replaces retries for the waiters with isRetryOptional. None runs before nextOptionalAt.
 	optionalRetries *btree.BTreeG[queueItem]
 	nextOptionalAt  int64
+	// behindSince is 0 while the ticks keep up; see recordTickEnd.
+	behindSince int64
 	// deadlineCounts counts the waiters with hasDeadlineCount by the second of their deadline.
 	deadlineCounts map[int64]int64
 }
@@ -64,17 +66,37 @@ func newBacklog() backlog {
 	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue(), optionalRetries: newQueue(), deadlineCounts: map[int64]int64{}}
 }
 
-func (b *backlog) getNextWakeTime() int64 {
+func (b *backlog) getFirstRequiredTime() int64 {
 	wakeTime := int64(Never)
 	for _, queue := range []*btree.BTreeG[queueItem]{b.alarms, b.retries} {
 		if item, found := queue.Min(); found {
 			wakeTime = min(wakeTime, item.key)
 		}
 	}
+	return wakeTime
+}
+
+func (b *backlog) getNextWakeTime() int64 {
+	wakeTime := b.getFirstRequiredTime()
 	if item, found := b.optionalRetries.Min(); found {
 		wakeTime = min(wakeTime, max(item.key, b.nextOptionalAt))
 	}
 	return wakeTime
+}
+
+// recordTickEnd notes whether the tick at now has left an alarm or a required retry due.
+func (b *backlog) recordTickEnd(now int64) {
+	if b.getFirstRequiredTime() > now {
+		b.behindSince = 0
+	} else if b.behindSince == 0 {
+		b.behindSince = now
+	}
+}
+
+// isLate reports whether every tick of the last maxLateness milliseconds has left such work.
+func (b *backlog) isLate(now int64) bool {
+	const maxLateness = 1_000
+	return b.behindSince != 0 && now-b.behindSince > maxLateness
 }
 
 func needsWaiter(task *ledgerpb.Task) bool {

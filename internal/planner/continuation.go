@@ -139,8 +139,12 @@ func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool
 }
 
 // chooseForce returns how far a started task may go to be covered again. One that is
-// not large evicts nothing while it has time to wait for a cell to pull it.
+// not large evicts nothing while it has time to wait for a cell to pull it. Making room
+// reads whole cells, so a planner that is late does it only for critical tasks.
 func (p *Planner) chooseForce(now int64, task *ledgerpb.Task) force {
+	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && p.backlog.isLate(now) {
+		return forceNone
+	}
 	if now+minRetryDelay < computeExpiry(task) && !p.fleet.isLarge(task.Spec) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
 		return forceRelocate
 	}

@@ -178,3 +178,24 @@ func BenchmarkFleet(b *testing.B) {
 		})
 	}
 }
+
+// Jobs that have outlasted their reservations each search for room in a full fleet, on a leader that ticks only every 10 ms.
+func TestSearchesForRoomDoNotDelayAlarmsWithoutBound(t *testing.T) {
+	const maxExpectedLateness = 2 * second
+	d := newFleetDriver(t, fleetLoad{platformCount: 1, tasksPerSecond: 800, meanDuration: 2 * second, fault: agentsStall, faultyPercent: 100})
+	lateness, caughtUpAt := int64(0), d.now
+	d.observeCall = func(kind string, call func()) {
+		if kind != "tick" || d.now%10 == 0 {
+			call()
+		}
+		if first, found := d.planner.backlog.alarms.Min(); !found || first.key > d.now {
+			caughtUpAt = d.now
+		}
+		lateness = max(lateness, d.now-caughtUpAt)
+	}
+	d.runFor(25 * second)
+
+	if lateness > maxExpectedLateness {
+		t.Errorf("alarms were due for %d ms without a break, expected at most %d", lateness, maxExpectedLateness)
+	}
+}

@@ -147,6 +147,7 @@ func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) prefetch.Sink {
 // BecomeLeader restarts the timers that are not in the ledger. The caller has
 // applied every entry of earlier terms.
 func (p *Planner) BecomeLeader(now int64) {
+	p.backlog.behindSince = 0
 	p.leaderSince = max(now, p.state.Time())
 	p.state.RestoreTimelines(p.leaderSince)
 	p.custodian.becomeLeader(p.leaderSince)
@@ -211,6 +212,7 @@ func (p *Planner) Tick(now int64) {
 		p.effortLimit = max(tickLimit, p.getEffort()+minPhaseEffort)
 		runPhase(now)
 	}
+	p.backlog.recordTickEnd(now)
 }
 
 // NextWakeTime returns when Tick next has work, which may be in the past, or
