@@ -201,7 +201,7 @@ was lost after the cut. Its two checks were not clean.
 | --- | --- |
 | 1,586 cells lost; 45 and 48 reported as spurious fences | All in the history's first 6 s, some 45 s before the cut. The load had started before the last agents first registered, and a cell is lost until then. We did not establish that this explains every one |
 | 2 successes without an exit event in each, under P3 | Both ran in one agent process, of which no event arrived in the last 8 s of the recording. Most other processes were at most 2 s behind. We infer a stalled sensor stream; the recording ended before it could show whether the events were resent |
-| 21 and 24 tasks reported as stuck | Not examined |
+| 21 and 24 tasks reported as stuck | The 20 that we traced were placed during the cut, on cells that were still losing or regaining their sessions when the recording ended |
 
 The p99 with so many connections has another cause. At first we blamed the keepalives, which left in bursts of 800 every 100 ms.
 
