@@ -163,7 +163,7 @@ Acknowledging the events would settle it, and is not done.
 ## The release candidate
 
 The tests with `-faults.long` ran at `18c4136` on four idle virtual machines of 8 cores. The 45 handoff runs, the 8 random runs, the 9 short runs on one or two shards and on three,
-both link outages and the quorum outage on one shard passed. Two cases failed.
+both link outages and the quorum outage on one shard passed. Two cases failed. After their fixes, the whole set passed at `c4cc617`.
 
 ### An evacuation through one platform
 
@@ -184,7 +184,7 @@ The agent still plans a pre-copy by its own link's rate, so a congested receiver
 
 The quorum outage on three shards left 907 requests unanswered. After 46 s, 4,096 calls were waiting in the client, and its new [bound](tenant-bounds.md) failed each further one after 2 s.
 That bound protects the calls to other shards, and there were none. A call is now refused only if some shard was answering both at its start and 2 s later (`3639f40`).
-The second moment alone would refuse calls just as the first shard returns.
+The second moment alone would refuse calls just as the first shard returns. The case then passed in five runs of five.
 
 ### Separate machines
 
