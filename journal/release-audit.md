@@ -1,27 +1,82 @@
 # Release audit
 
-The last run audited the code of 8cccaca, on 12 machines with real power loss. All 30 checks passed in three configurations.
-It was short: 135 s. The longer run before it, on 1b4c312, found fault 26, which 8cccaca fixes, and one
-metered excess on a cell without its sensor, which is [open](#open).
+**The final product commit is 68130d2.** On it, all 38 checks passed in three configurations on 12 machines with real power loss. That
+run was short: 110 s, with some of the faults. 382,000 tasks of `audit/bulk` also survived two power losses of every server.
 
-The audit had two rounds. Each was made by a model that wrote none of the product. The built-in checker and its fault
-runs already passed, so the question was what they did not cover.
+The full runs were on 2b14e75, which lacks only 68130d2's change of planning policy. They found no violation of P1 to P5.
+One check fails there: a shard that has just been added refused two submissions with a retryable error. That is [open](#open).
+
+| Commit | Run | Servers, shards | Calls | Tasks | Moves | Outputs | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 68130d2 | 12 machines, 110 s | 3, 1 | 13,853 | 3,696 | 275 | 1,402 | 0 |
+| 68130d2 | 12 machines, 110 s | 5, 2 | 13,327 | 3,611 | 222 | 1,396 | 0 |
+| 68130d2 | 12 machines, 110 s, 640 cells | 5, 4 | 21,178 | 7,884 | 736 | 1,443 | 0 |
+| 2b14e75 | 12 machines, 335 s | 3, 1 | 40,643 | 11,271 | 803 | 3,721 | 0 |
+| 2b14e75 | 12 machines, 335 s | 5, 2 | 38,829 | 10,786 | 600 | 4,157 | 0 |
+| 2b14e75 | 12 machines, 335 s, 640 cells | 5, 4 | 55,323 | 20,529 | 1,269 | 4,271 | 0 |
+| 2b14e75 | 51 faults | 3, 1 | 107,468 | 27,731 | 1,224 | 9,639 | **2** `overload`: finding 33 |
+| 9da2aeb | 12 machines, 335 s | All three | 128,564 | 40,817 | 2,562 | 12,148 | 0 |
+| 9da2aeb | 51 faults | 3, 1 | 105,722 | 27,428 | 977 | 8,544 | 0 |
+| 9da2aeb | 51 faults | 5, 2 | 107,488 | 28,009 | 970 | 12,267 | 0 |
+| 9da2aeb | 9 faults, 640 cells | 3, 2 | 21,970 | 6,544 | 541 | 6,589 | 0 |
+| 18c4136 | 51 faults | 3, 1 | 107,530 | 28,400 | 1,099 | 7,470 | **3**: finding 33 |
+| 18c4136 | 51 faults | 5, 2 | 100,552 | 26,245 | 783 | 11,980 | 0 |
+| 18c4136 | 43 faults, 640 cells | 3, 2 | 121,112 | 39,819 | 1,834 | 33,755 | **3** `errors`: the harness |
+
+- **A run with a count of faults** is `audit/main.py` on one machine of 8 cores, with the seeds 201 to 203. Its faults add up to two shards.
+- **335 s on 12 machines:** five for servers, six for platforms and one for the clients and simulators, with three Umbra clusters at once.
+  Power loss of one, two and all servers, of one and all platform machines, and of both together. Two-way and one-way partitions; a platform cut off
+  from everything, and from its sensor alone; a wiped server and platform; clocks an hour ahead and behind; a disk at 20 IOPS; full disks;
+  pauses; a delay of 1.2 s; lost, duplicated and reordered packets. Cuts, ramps, drains, floods and slot moves ran throughout.
+- **110 s** had the power loss of everything and of one server, three partitions, a clock ahead, a paused server, and a wiped server and platform.
+- **`--restore`** finished 30 of 30 jobs with intact outputs on each of 2b14e75, 9da2aeb and 18c4136.
+- The three `errors` are watchers that learned late of their token's retirement, because Python read 640 cells' commits up to four minutes behind.
+  The last commit that each had received precedes the end of the rotation. The check is unchanged.
+
+## Open
+
+- A new shard refuses a tenant that has a quota with `resource_exhausted` until its share arrives, which takes about a second. It is
+  documented and safe to retry. `overload` reports it, so `add_shard_with_cells` fails in some runs.
+- `missing_copy_count` counts only copies for which a cell has been chosen. It does not count undetected corruption, or a dead cell before it is fenced.
+- Two results of the built-in checker, outside this audit, have no proven cause:
+  - Four `stale_commit` after the mass reconnections. In the one history that was read, both tasks had only ever had epoch 1, so no stale instance
+    existed. Their exit events are missing, 7 to 8 s before the recording ends.
+  - `reserved_over_limit` in one of three runs in which a busy machine's simulator was stopped for 0.4 s of every 2 s; see [transfer-heat.md](transfer-heat.md).
+- An interrupted submission can tie its request ID to one shard.
+- [job-defaults.md](job-defaults.md) keeps these by design: a program that is not crash-safe must set `UMBRA_CHECKPOINTS=explicit`; on two
+  platforms, a silent one delays the other's commits; a very small shard can acknowledge two copies; unchanged chunks of a large state are
+  verified by the scrub and on each read, but not by each checkpoint; times after 2262 are not restored.
+
+## Not exercised
+
+- On 68130d2: the runs of 51 faults, the restore, and the other faults of the 335 s run. No run is known to have made the planner a second late,
+  which is when that commit takes effect.
+- The benchmarks. The audit repeated no performance figure.
+- Fleets of over 640 cells, states of over 2 MB in this round, and retention over real days.
+- A restore across real machines: `--restore` uses new names and addresses on one.
+- A rolling upgrade between two builds, and a destroyed machine. Wiped disks stood in for the latter.
+- Quotas on critical power and storage, the history limit and the receive budget; fair shares and goodput, which are targets, not promises.
+- The cgroup limit, the systemd units and the dashboard.
+- The sandbox against a hostile job. It was read, and used as an ordinary or a greedy job would.
+- Torn writes below 4 KiB, failing syncs, and file systems that reorder renames.
+- `audit/bulk` has no test that makes it fail, and does not confirm that the store ingested files.
 
 ## Method
 
-1. A second harness, [audit/](../audit/README.md), in another language and with no shared code. It sees only what a
-   user sees: the API, the command line, the simulator's meters, and the outputs of real jobs. Each of its 30 checks has
-   a test that makes it fail. The second round added meters, forecasts, quotas, floods, filtered watches, slot moves,
-   key rotation, jobs' limits, 640 cells on orbits, and gRPC through the Go client.
+The audit had three rounds. Each was made by a model that wrote none of the product. The built-in checker and its fault
+runs already passed, so the question was what they did not cover.
+
+1. A second harness, [audit/](../audit/README.md), whose checks share no code with the product. It sees only what a
+   user sees: the API, the command line, the simulator's meters, and the outputs of real jobs. Each of its 38 checks has
+   a test that makes it fail. The third round added 8 checks and 11 faults, a proxy for the sensor's and an operator's links,
+   the Python client, a restore and a bulk load.
 2. Reading the code against the contracts of its libraries and the kernel;
    [library-assumptions.md](library-assumptions.md) has each verdict.
-3. Reading the commits to the ledger, the log, the store, routing, the chunk store and the sandbox as they landed, and every
-   line that was removed from the checkers and the fault runs.
-4. A script or a test for each suspicion.
+3. Reading the commits to the core packages as they landed, and the lines that they removed from tests and checkers.
+4. A script or a fault for each suspicion.
 
-The harness found four faults by itself (3, 16, 25 and 26). Reading found the rest. Random faults mostly retrace what the
-simulation has covered. The faults were where two features meet, or where two documented limits multiply: 10,000 outputs
-a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
+Random faults mostly retrace what the simulation has covered. The faults were where two features meet, or where two
+documented limits multiply: 10,000 outputs a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 
 ## Promises
 
@@ -32,18 +87,27 @@ a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 | Reads are linearizable; versions are seen in order | P1, API | `real_time_order`, `listings`, `operator_writes` |
 | No server contradicts another | P5 | `agreement`, `watcher_agreement` |
 | The same request returns the same task, in any form and after its slot moves; another spec conflicts | API | `idempotency`, `durability` |
-| A watch resumes on any server without gap or reordering | API | `watches`, `selective_watches` |
+| A watch resumes on any server without gap or reordering | API | `watches` (JSON, Go and Python clients), `selective_watches` |
 | A finished task never changes; a cancellation holds | P1 | `lifecycle` |
 | Nothing above the threshold starts unapproved | API | `approvals` |
+| A reason has its quantities, a deferral its window, and an acceptance its changes | Design | `decision_contents` |
+| One shard decides a task; ledger time never decreases | P5, design | `shard_order` |
+| A job first starts under an accepting decision, on a ready cell, and not during a pause | Design, operations | `starts` |
+| A malformed request names its field, an impossible one is rejected, and a plan commits nothing | Interface | `validation` |
+| Request IDs are compared exactly | Interface | Every check, on IDs that differ only in case, normalization, a space or a NUL |
+| Stale telemetry holds a cell to 65% | Telemetry | `stale_telemetry` |
+| Storage and job slots are budgets | Design | `cell_capacity`; no run filled either |
 | No commit overcommits a cell, now or in its forecast, or takes the safety share | P2 | `committed_budgets` |
-| Reservations follow a cut or a ramp of power or heat within 5 s, also in a flood | P2 | `limit_cuts` |
+| The ledger's limits and reservations follow a cut or a ramp of power or heat within 5 s, also in a flood | P2 | `limit_cuts` |
 | A forecast reaches the ledger before its change | Telemetry | `forecasts` |
 | Metered draw and heat follow within 5 s | P2 | `metered_loads` |
-| A cut stops real programs without any server, and with their agent paused | P2, jobs | `suspensions` |
+| A cut stops real programs without any server or sensor, and with their agent paused | P2, jobs | `suspensions` |
 | A job runs on its platforms, from its earliest start, within its bounds on power | Scheduling | `grants` |
-| A tenant's quota, and the default one, hold over all shards | Scheduling | `quotas`, for running power |
+| A tenant's quota, and the default one, hold over all shards | Scheduling | `quotas`, for power, energy and live tasks |
 | A flood does not take the others' answers, and ends without a trace | Design, API | `overload` |
 | Only the current epoch commits; three copies on two platforms | P3 | `epochs` |
+| An instance starts once, on the cell of its epoch; its events outlive a broken sensor stream | P3 | `instances` |
+| A failing minority of servers restarts no job | Guarantees | `restarts`, on one machine only |
 | A committed output is never lost or changed | P3, jobs | `output_durability` |
 | A job resumes from exactly its acknowledged state; no output repeats or is skipped; inputs arrive intact | P3, jobs | `job_results` |
 | A job over its memory or its state fails, and says why | Jobs | `job_limits` |
@@ -54,11 +118,76 @@ a commit and 512 tasks a cell are each fine, and together exceeded a log entry.
 | Errors have the documented codes | API | `errors` |
 | An empty, corrupt or rolled-back disk recovers without an operator; every request ID gets an answer again | Replication | `recovery` |
 | `check-restart` and `drain --wait` say when a disk may go | Operations | Faults that wipe a disk as soon as they do |
-| A restore fences instances and keeps newer checkpoints | Backup | Script: 24 of 24 jobs finished with intact outputs, on two shards whose slots moved before and after the backup |
-| Deduplication holds in a large store | P1 | Script: 1,200,000 requests, each sent twice, through a kill, a wipe, a slot move and a restart of all servers; none lost or repeated |
-| A large state moves intact | Checkpoints | Script: 600 MB, twice, in parts |
-| Throttling changes no signal or exit status | Jobs | Script |
+| A restore fences instances and keeps newer checkpoints | Backup | `--restore`, onto new names and addresses |
+| Deduplication holds in a large store | P1 | `audit/bulk` |
+| A large state moves intact | Checkpoints | Script of the second round, not repeated: 600 MB, twice, in parts |
+| Throttling changes no signal or exit status | Jobs | Script of the second round, not repeated |
 | A forced recovery; a CA rotation; holes, modes and odd names; damaged copies; full disks; a job's view of its agent; no leftover on cells | Various | Scripts of the first round, not repeated |
+
+## Findings of the third round
+
+The second round left four findings open. Each now has a fault that provokes it. All four fail on f248feb, and pass from the fix on.
+
+| Fault | On f248feb | Fix |
+| --- | --- | --- |
+| `cut_without_sensors_or_servers` | 140 W metered under a limit of 100 W, and two programs ran | 2879106 |
+| `resume_agents_with_stale_readings` | Three programs ran over 5 s into a cut | 2879106 |
+| `break_sensor_streams` | 79 jobs lost the event of their start or exit | 2879106 |
+| `delay_operator_calls` | A delayed `DrainCell` undid the later `RestoreCell`, in 1 of 9 trials | 480ee45 |
+
+Two milder faults, `cut_with_failing_sensors` and `pause_agents_across_cut`, pass on f248feb too. A paused server had never shown the
+delayed call. A slow link does, because it delivers the request well before its cancellation.
+
+The code's authors made all fixes below. 28, 31 and 32 were in commits of the same day; the others had passed two rounds.
+
+| | Finding | Cause | Fix | Verified |
+| --- | --- | --- | --- | --- |
+| 27 | Two tasks started during `cluster pause`. | The start of a booked task did not consult the policy. | 484e6ee | `starts` |
+| 28 | In a rolling upgrade, an operator's call could still take effect twice. | Its ID hashed the output of protojson, which differs between builds on purpose. | 7e445f5 | Found and verified by reading |
+| 29 | **P2 was violated.** On seven platforms a heat limit went back from 760 W to 1,900 W, and up to 1,890 W were reserved, until the next publication. | A leader kept the limits that it had damped for an oscillation. It led again 40 s later, and committed them over newer ones. | 78ee471; 0f1478a adds the simulation's rule | `cut_between_leaderships`: 117 violations, then none |
+| 30 | Nothing told an operator that repair was unfinished. Four outputs were lost when two holders were wiped and the third was corrupted 13 s later. | No count of missing copies; repair in order of ID; `unavailable` for lost data | f9d8ae3 | The audit waits for that count. The order and `data_loss` were read. |
+| 31 | The race detector reported 730 races in two servers. | Prefaulting added 0 to words that were in use. | 30e1478 does that in assembly, which the detector does not see | Read. That run had no other race. |
+| 32 | With two of five servers paused, cells were fenced and their jobs restarted. | An agent's timeouts grew with each silent server, past the cell timeout. | 83085b1 | `restarts`, predicted by reading |
+| 33 | A new shard refused tenants far below their quota, and one held 13 live tasks of 12. | A shard's share of a quota was at least 1, and started at 1. | 138b6c2 ends the excess; 18c4136 and 0e6a0a7 shorten the refusals | `quotas` passes. The refusals are [open](#open). |
+
+The loss in 30 is outside P3's condition, since all three copies were destroyed. That repair was still running is inferred: the
+third holder's drain took another 37 s.
+
+### Changes to tests
+
+No checker rule was loosened from f248feb to 68130d2.
+
+| Commit | Change | Judgement |
+| --- | --- | --- |
+| c12025a, 891be93, 6ce1c67, 5555994 | The agent, runner and simulation tests that were adapted between the first two rounds | As strict or stricter |
+| 3bcbe22, 83085b1 | The tests of an agent's backoff follow its new design | As strict for that design |
+| 91bcc94, 55b33b9, 0f1478a | New faults and rules in the simulation. Entries of a history that a forced recovery abandoned are not compared. | Stricter |
+| 22a2e93 | Two store tests of the same day run half as many rounds | The same assertions, less coverage |
+| 1be7a5a, 9da2aeb | The simulator dates the limits that it missed, and meters transfer heat over exactly the last second | The meter changed, 9da2aeb after a finding of 0.5 W. Its window and resolution did not, and the agent was fixed too. |
+| 3639f40 | After a failed fault run, the Go client bounds its waiting calls only while another shard answers | The product was fixed. The bound's test keeps its assertion, and the opposite case has one. |
+| 065f99d, c4cc617 | The mutation `cursor-expiry` removes both of two checks, and `submission-gate` is caught by a unit test | The first is as strict. The second is **weaker**: the overload test now passes without the gate. |
+| 9c43630 | The compatibility test uploads its artifact earlier | The same assertions |
+
+The auditor changed its own harness six times after a failure. No second model reviewed these changes.
+
+| Failure | Change |
+| --- | --- |
+| Finding 30 | The next fault waits for repair. |
+| A conflict for the same spec | The harness had changed that spec when it added a platform. |
+| A refused token in the Python client | The harness had retired its key. Only that token's refusal is expected. |
+| 11 jobs `FAILED` after a restore | They had ended after the backup, as documented, during 45 s of reads. Those are now concurrent. |
+| A task of 5,000 W needed approval | A new cell's capacity was still unknown. That probe stops once cells are added. |
+| `restarts` counted a job's own retry | It counts only `CELL_LOST`. |
+
+### Earlier runs
+
+| Commit | Setup | Calls | Tasks | Violations |
+| --- | --- | --- | --- | --- |
+| f248feb | 12 machines, three clusters | 187,186 | 59,916 | 68: finding 29 |
+| 20d4919 | One machine, twice 49 faults | 148,045 | 38,651 | 4: finding 30; 1: the harness |
+| 59ceea9 | 12 machines, three clusters | 162,523 | 52,073 | 0 |
+| b13e50a | Race detector, 10 faults | 16,454 | 4,658 | 0, and finding 31 |
+| 7b73258, f43fa70 | One machine, twice 51 faults | 217,266 | 56,678 | 3: finding 33; 2: the harness |
 
 ## Findings of the second round
 
@@ -106,7 +235,7 @@ The code's authors fixed all but the last, which the auditor fixed. "Rerun" mean
 
 Smaller ones: a stray trace file in the repository, and a systemd unit that claimed the sandbox uses control groups.
 
-## Changes to fault tests
+## Changes to fault tests in the first two rounds
 
 | Commit | Change | Judgement |
 | --- | --- | --- |
@@ -168,7 +297,6 @@ floods, ramps, forecasts and slot moves ran between the faults.
 
 In the first run on 640 cells, nine deferrals passed their deadline during recorded outages, which P4 allows.
 
-
 ## Runs of the first round
 
 | Commit | Servers, shards | Faults | Calls | Tasks | Moves | Outputs | Violations |
@@ -197,34 +325,3 @@ Those runs were not repeated after fix 16.
 Two more runs on c5c545c ended at finding 3, and three shorter ones that passed are omitted. In one run on 5396512, two paused agents died of SIGHUP at the moment
 at which the shell that had started the run exited, and so `recovery` failed; its other checks passed. The product
 sends no SIGHUP, and it did not recur once runs had their own session. The sender was not identified.
-
-## Open
-
-- A cell without its sensor can break P2 for real draw. One was cut off from it for 18 s, during a cut to 1,000 W. It fell back to half
-  its last budget, as documented, and metered 1,050 W when it reattached. The final run did not repeat that partition.
-- An agent that gets no CPU time for over 5 s can break P2. In a scenario run at a load average of 640, one cell's meter kept its
-  last draw for 4.6 s, and the agent granted its old power for 0.4 s when it woke. The guarantees now state the condition. In
-  that run the built-in checker also reported three `stale_commit`; their exit events had been lost with the sensor's stream.
-- Cancelling a hedged or forwarded attempt races with its execution, so an operator's call might take effect a second time,
-  after a later one. It was never observed: `operator_writes` looks for it in every run.
-- A job that is not crash-safe, and whose command, environment and program do not name the job socket, counts as crash-safe.
-  Set `UMBRA_CHECKPOINTS=explicit`.
-- On a shard with two platforms, a silent one delays the other's commits for up to 15 minutes.
-- If at most half of a very small shard's cells are lost, a checkpoint can have two copies.
-- An interrupted submission can tie its request ID to one shard.
-- The mode of the state directory itself, and times after 2262, are not restored.
-- A chunk that a state of over 64 MiB shares with its previous version is verified by the scrub and on each read,
-  but not by each checkpoint.
-
-## Not exercised
-
-- On 8cccaca: the local runs of 40 faults, last made on 778d66d; the loss of two servers, the partitioned platform, the clock jump and the slow disk,
-  last run on 1b4c312.
-- The benchmarks. The audit repeated no performance figure.
-- Fleets of over 640 cells, states of over 600 MB, and retention over real days. The flood repeats few request IDs, so it loads
-  the queues, not the store.
-- Slots that move to a shard which was added with its own cells. The audit moves them between existing shards.
-- Quotas other than running power; fair shares and goodput, which are targets, not promises.
-- The cgroup limit, the systemd units, the dashboard, the Python client, and a restore onto other hosts.
-- The sandbox against a hostile job. It was read, and used as an ordinary or a greedy job would.
-- Torn writes below 4 KiB, failing syncs, and file systems that reorder renames.
