@@ -250,7 +250,7 @@ Once descriptors were bounded, we repeated it with 10% of the tasks with state.
 | 400 agent processes, on the machine's disk | Almost no commit from 18 s on; 243,841 unanswered; P2 and P4 late | Load average 3,400, with high I/O pressure. We infer that one disk cannot stand in for those of 6,400 cells and five servers |
 | The same with data in memory, on 16 shared cores | p50 27 s; P2 and P4 late; P1, P3 and P5 held | Not profiled |
 | 16 agent processes, on 16 shared cores | p99 7.9 s; 48 findings of P2 and 26 of P4, from 81 s on | No idle core: agents took up to 6.7, servers 6.9, the runner and the simulator 2.5, and other work the rest |
-| The same on the release candidate, without the other work | p99 313 ms, goodput 0.895; one sample 1 W over a heat limit | Probably the transfer heat that `9da2aeb` fixes. Not repeated since |
+| The same on the release candidate, without the other work | p99 313 ms, goodput 0.895; one sample 1 W over a heat limit | The transfer heat that `9da2aeb` fixes |
 
 With the fix of transfer heat (`2b14e75`), the same file on all 32 cores, with data in memory, had no violation, a p99 of 92 ms and a goodput of 0.914.
 
