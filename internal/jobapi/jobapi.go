@@ -17,6 +17,8 @@ import (
 	"net/url"
 	"os"
 	"strings"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 // The environment of a job.
@@ -30,14 +32,19 @@ const (
 	CheckpointModeVariable = "UMBRA_CHECKPOINTS"
 )
 
-// The values of CheckpointModeVariable. The default is explicit for a program that
-// names the job socket, and otherwise automatic until its first checkpoint request.
+// The values of CheckpointModeVariable.
 const (
 	// AutomaticCheckpoints allows any state that a crash could leave.
 	AutomaticCheckpoints = "automatic"
 	// ExplicitCheckpoints allows the initial state, and those that the job checkpoints.
 	ExplicitCheckpoints = "explicit"
 )
+
+// CheckpointModes maps each value of CheckpointModeVariable to its mode.
+var CheckpointModes = map[string]umbrav1.CheckpointMode{
+	AutomaticCheckpoints: umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC,
+	ExplicitCheckpoints:  umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT,
+}
 
 // The request paths.
 const (

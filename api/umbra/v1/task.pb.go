@@ -443,6 +443,58 @@ func (ChangeKind) EnumDescriptor() ([]byte, []int) {
 	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
 }
 
+// CheckpointMode says from which states a job may resume.
+type CheckpointMode int32
+
+const (
+	CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED CheckpointMode = 0
+	// The state directory as of one of the job's own calls, or its start in an empty directory.
+	CheckpointMode_CHECKPOINT_MODE_EXPLICIT CheckpointMode = 1
+	// The state directory at any instant. The tenant declares that the program is crash-safe.
+	CheckpointMode_CHECKPOINT_MODE_AUTOMATIC CheckpointMode = 2
+)
+
+// Enum value maps for CheckpointMode.
+var (
+	CheckpointMode_name = map[int32]string{
+		0: "CHECKPOINT_MODE_UNSPECIFIED",
+		1: "CHECKPOINT_MODE_EXPLICIT",
+		2: "CHECKPOINT_MODE_AUTOMATIC",
+	}
+	CheckpointMode_value = map[string]int32{
+		"CHECKPOINT_MODE_UNSPECIFIED": 0,
+		"CHECKPOINT_MODE_EXPLICIT":    1,
+		"CHECKPOINT_MODE_AUTOMATIC":   2,
+	}
+)
+
+func (x CheckpointMode) Enum() *CheckpointMode {
+	p := new(CheckpointMode)
+	*p = x
+	return p
+}
+
+func (x CheckpointMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CheckpointMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_umbra_v1_task_proto_enumTypes[6].Descriptor()
+}
+
+func (CheckpointMode) Type() protoreflect.EnumType {
+	return &file_umbra_v1_task_proto_enumTypes[6]
+}
+
+func (x CheckpointMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CheckpointMode.Descriptor instead.
+func (CheckpointMode) EnumDescriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
+}
+
 // TaskSpec describes a job. power_watts, duration, deadline and one driver are required.
 type TaskSpec struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -478,9 +530,15 @@ type TaskSpec struct {
 	//
 	//	*TaskSpec_Synthetic
 	//	*TaskSpec_Exec
-	Driver        isTaskSpec_Driver `protobuf_oneof:"driver"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Driver isTaskSpec_Driver `protobuf_oneof:"driver"`
+	// Requires exec. UMBRA_CHECKPOINTS in exec.env is equivalent. Default: explicit.
+	CheckpointMode CheckpointMode `protobuf:"varint,21,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
+	// Requires exec. The job gets this signal, such as "SIGTERM", before a planned move or preemption. Default: none.
+	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	// The time after stop_signal in which the job can save its state and request a checkpoint. Default: 10 s.
+	StopGracePeriod *durationpb.Duration `protobuf:"bytes,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TaskSpec) Reset() {
@@ -660,6 +718,27 @@ func (x *TaskSpec) GetExec() *ExecJob {
 		if x, ok := x.Driver.(*TaskSpec_Exec); ok {
 			return x.Exec
 		}
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetCheckpointMode() CheckpointMode {
+	if x != nil {
+		return x.CheckpointMode
+	}
+	return CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
+}
+
+func (x *TaskSpec) GetStopSignal() string {
+	if x != nil {
+		return x.StopSignal
+	}
+	return ""
+}
+
+func (x *TaskSpec) GetStopGracePeriod() *durationpb.Duration {
+	if x != nil {
+		return x.StopGracePeriod
 	}
 	return nil
 }
@@ -1525,8 +1604,10 @@ type Task struct {
 	Failure          string  `protobuf:"bytes,19,opt,name=failure,proto3" json:"failure,omitempty"`
 	EnergyWattHours  float64 `protobuf:"fixed64,20,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
 	TransferredBytes int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The mode in effect. It is unspecified only for a task that 0.1.0 accepted without UMBRA_CHECKPOINTS.
+	CheckpointMode CheckpointMode `protobuf:"varint,22,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1706,11 +1787,18 @@ func (x *Task) GetTransferredBytes() int64 {
 	return 0
 }
 
+func (x *Task) GetCheckpointMode() CheckpointMode {
+	if x != nil {
+		return x.CheckpointMode
+	}
+	return CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\a\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\t\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -1735,7 +1823,11 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\fmax_attempts\x18\x11 \x01(\x05R\vmaxAttempts\x12+\n" +
 	"\x11forbid_suspension\x18\x12 \x01(\bR\x10forbidSuspension\x126\n" +
 	"\tsynthetic\x18\x13 \x01(\v2\x16.umbra.v1.SyntheticJobH\x00R\tsynthetic\x12'\n" +
-	"\x04exec\x18\x14 \x01(\v2\x11.umbra.v1.ExecJobH\x00R\x04exec\x1a9\n" +
+	"\x04exec\x18\x14 \x01(\v2\x11.umbra.v1.ExecJobH\x00R\x04exec\x12A\n" +
+	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
+	"\vstop_signal\x18\x16 \x01(\tR\n" +
+	"stopSignal\x12E\n" +
+	"\x11stop_grace_period\x18\x17 \x01(\v2\x19.google.protobuf.DurationR\x0fstopGracePeriod\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -1814,7 +1906,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\x83\a\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xc6\a\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1843,7 +1935,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\texit_code\x18\x12 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x18\n" +
 	"\afailure\x18\x13 \x01(\tR\afailure\x12*\n" +
 	"\x11energy_watt_hours\x18\x14 \x01(\x01R\x0fenergyWattHours\x12+\n" +
-	"\x11transferred_bytes\x18\x15 \x01(\x03R\x10transferredBytesB\f\n" +
+	"\x11transferred_bytes\x18\x15 \x01(\x03R\x10transferredBytes\x12A\n" +
+	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointModeB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -1910,7 +2003,11 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CHANGE_KIND_REDUCED_POWER\x10\x01\x12\"\n" +
 	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12*\n" +
-	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03*n\n" +
+	"\x0eCheckpointMode\x12\x1f\n" +
+	"\x1bCHECKPOINT_MODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
+	"\x18CHECKPOINT_MODE_EXPLICIT\x10\x01\x12\x1d\n" +
+	"\x19CHECKPOINT_MODE_AUTOMATIC\x10\x02B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_task_proto_rawDescOnce sync.Once
@@ -1924,7 +2021,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_task_proto_rawDescData
 }
 
-var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
 var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
@@ -1933,70 +2030,74 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(ReasonCode)(0),               // 3: umbra.v1.ReasonCode
 	(Resource)(0),                 // 4: umbra.v1.Resource
 	(ChangeKind)(0),               // 5: umbra.v1.ChangeKind
-	(*TaskSpec)(nil),              // 6: umbra.v1.TaskSpec
-	(*SyntheticJob)(nil),          // 7: umbra.v1.SyntheticJob
-	(*ExecJob)(nil),               // 8: umbra.v1.ExecJob
-	(*Input)(nil),                 // 9: umbra.v1.Input
-	(*Reason)(nil),                // 10: umbra.v1.Reason
-	(*Window)(nil),                // 11: umbra.v1.Window
-	(*Change)(nil),                // 12: umbra.v1.Change
-	(*Suggestion)(nil),            // 13: umbra.v1.Suggestion
-	(*Decision)(nil),              // 14: umbra.v1.Decision
-	(*Segment)(nil),               // 15: umbra.v1.Segment
-	(*Checkpoint)(nil),            // 16: umbra.v1.Checkpoint
-	(*Output)(nil),                // 17: umbra.v1.Output
-	(*Move)(nil),                  // 18: umbra.v1.Move
-	(*Task)(nil),                  // 19: umbra.v1.Task
-	nil,                           // 20: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 21: umbra.v1.ExecJob.EnvEntry
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 23: google.protobuf.Timestamp
+	(CheckpointMode)(0),           // 6: umbra.v1.CheckpointMode
+	(*TaskSpec)(nil),              // 7: umbra.v1.TaskSpec
+	(*SyntheticJob)(nil),          // 8: umbra.v1.SyntheticJob
+	(*ExecJob)(nil),               // 9: umbra.v1.ExecJob
+	(*Input)(nil),                 // 10: umbra.v1.Input
+	(*Reason)(nil),                // 11: umbra.v1.Reason
+	(*Window)(nil),                // 12: umbra.v1.Window
+	(*Change)(nil),                // 13: umbra.v1.Change
+	(*Suggestion)(nil),            // 14: umbra.v1.Suggestion
+	(*Decision)(nil),              // 15: umbra.v1.Decision
+	(*Segment)(nil),               // 16: umbra.v1.Segment
+	(*Checkpoint)(nil),            // 17: umbra.v1.Checkpoint
+	(*Output)(nil),                // 18: umbra.v1.Output
+	(*Move)(nil),                  // 19: umbra.v1.Move
+	(*Task)(nil),                  // 20: umbra.v1.Task
+	nil,                           // 21: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 22: umbra.v1.ExecJob.EnvEntry
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	22, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	23, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	23, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	24, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	22, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	23, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	20, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
-	9,  // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	22, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
-	7,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
-	8,  // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
-	21, // 10: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	3,  // 11: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 12: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	23, // 13: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	23, // 14: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 15: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	23, // 16: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 17: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	23, // 18: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	10, // 19: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	11, // 20: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	12, // 21: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	13, // 22: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	23, // 23: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	23, // 24: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	23, // 25: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	17, // 26: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	23, // 27: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	15, // 28: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 29: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	14, // 30: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	6,  // 31: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	23, // 32: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	23, // 33: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	23, // 34: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	15, // 35: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	16, // 36: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	22, // 37: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	18, // 38: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	23, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	24, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	21, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	10, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
+	23, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	8,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
+	9,  // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
+	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	23, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	22, // 12: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	3,  // 13: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 14: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	24, // 15: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	24, // 16: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 17: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	24, // 18: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 19: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	24, // 20: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	11, // 21: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	12, // 22: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	13, // 23: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	14, // 24: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	24, // 25: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	24, // 26: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	24, // 27: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	18, // 28: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	24, // 29: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	16, // 30: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	2,  // 31: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	15, // 32: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 33: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	24, // 34: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	24, // 35: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	24, // 36: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	16, // 37: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	17, // 38: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	23, // 39: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	19, // 40: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 41: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2015,7 +2116,7 @@ func file_umbra_v1_task_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
-			NumEnums:      6,
+			NumEnums:      7,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -343,6 +343,12 @@ type Spec struct {
 	Exec *v1.ExecJob `protobuf:"bytes,19,opt,name=exec,proto3" json:"exec,omitempty"`
 	// Expected share of the state rewritten per checkpoint interval, in millionths.
 	DirtyMillionths int64 `protobuf:"varint,20,opt,name=dirty_millionths,json=dirtyMillionths,proto3" json:"dirty_millionths,omitempty"`
+	// Resolved at submission. Unspecified for a synthetic job, and in a spec that 0.1.0 stored; read it with ledger.GetCheckpointMode.
+	CheckpointMode v1.CheckpointMode `protobuf:"varint,21,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
+	// The name of the signal that precedes the final checkpoint of a move; empty for none.
+	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
+	// Positive exactly if stop_signal is set.
+	StopGracePeriod int64 `protobuf:"varint,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -513,6 +519,27 @@ func (x *Spec) GetExec() *v1.ExecJob {
 func (x *Spec) GetDirtyMillionths() int64 {
 	if x != nil {
 		return x.DirtyMillionths
+	}
+	return 0
+}
+
+func (x *Spec) GetCheckpointMode() v1.CheckpointMode {
+	if x != nil {
+		return x.CheckpointMode
+	}
+	return v1.CheckpointMode(0)
+}
+
+func (x *Spec) GetStopSignal() string {
+	if x != nil {
+		return x.StopSignal
+	}
+	return ""
+}
+
+func (x *Spec) GetStopGracePeriod() int64 {
+	if x != nil {
+		return x.StopGracePeriod
 	}
 	return 0
 }
@@ -1308,8 +1335,10 @@ type Move struct {
 	Chain     []string `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
 	StartedAt int64    `protobuf:"varint,6,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
 	// The planner aborts or renews the move at this time.
-	ExpiresAt     int64         `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	Reason        v1.ReasonCode `protobuf:"varint,8,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
+	ExpiresAt int64         `protobuf:"varint,7,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Reason    v1.ReasonCode `protobuf:"varint,8,opt,name=reason,proto3,enum=umbra.v1.ReasonCode" json:"reason,omitempty"`
+	// If nonzero, the job is paused by this time even if Spec.stop_grace_period has not passed.
+	GraceDeadline int64 `protobuf:"varint,9,opt,name=grace_deadline,json=graceDeadline,proto3" json:"grace_deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1427,13 @@ func (x *Move) GetReason() v1.ReasonCode {
 		return x.Reason
 	}
 	return v1.ReasonCode(0)
+}
+
+func (x *Move) GetGraceDeadline() int64 {
+	if x != nil {
+		return x.GraceDeadline
+	}
+	return 0
 }
 
 // Object is replicated data in the cells' chunk stores: the checkpoint or
@@ -2425,7 +2461,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06quotas\x18\x06 \x03(\v2\x13.umbra.ledger.QuotaR\x06quotas\x121\n" +
 	"\bsettings\x18\a \x03(\v2\x15.umbra.ledger.SettingR\bsettings\x12,\n" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
-	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\"\x8d\x06\n" +
+	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\"\x9d\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -2448,7 +2484,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmax_attempts\x18\x11 \x01(\rR\vmaxAttempts\x12+\n" +
 	"\x11forbid_suspension\x18\x12 \x01(\bR\x10forbidSuspension\x12%\n" +
 	"\x04exec\x18\x13 \x01(\v2\x11.umbra.v1.ExecJobR\x04exec\x12)\n" +
-	"\x10dirty_millionths\x18\x14 \x01(\x03R\x0fdirtyMillionths\x1a9\n" +
+	"\x10dirty_millionths\x18\x14 \x01(\x03R\x0fdirtyMillionths\x12A\n" +
+	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
+	"\vstop_signal\x18\x16 \x01(\tR\n" +
+	"stopSignal\x12*\n" +
+	"\x11stop_grace_period\x18\x17 \x01(\x03R\x0fstopGracePeriod\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
@@ -2541,7 +2581,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\foutput_count\x18\x04 \x01(\x04R\voutputCount\x121\n" +
 	"\vnew_outputs\x18\x05 \x03(\v2\x10.umbra.v1.OutputR\n" +
 	"newOutputs\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\tR\aholders\"\x98\x02\n" +
+	"\aholders\x18\x06 \x03(\tR\aholders\"\xbf\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -2552,7 +2592,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"started_at\x18\x06 \x01(\x03R\tstartedAt\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
-	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\"\xe2\x02\n" +
+	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xe2\x02\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2712,11 +2753,12 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	nil,                    // 23: umbra.ledger.Spec.LabelsEntry
 	(v1.Priority)(0),       // 24: umbra.v1.Priority
 	(*v1.ExecJob)(nil),     // 25: umbra.v1.ExecJob
-	(v1.Outcome)(0),        // 26: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 27: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 28: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 29: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 30: umbra.v1.Output
+	(v1.CheckpointMode)(0), // 26: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),        // 27: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 28: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 29: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 30: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 31: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	7,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
@@ -2730,35 +2772,36 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	23, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	5,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
 	25, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	4,  // 11: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	0,  // 12: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	8,  // 13: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	6,  // 14: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	11, // 15: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	12, // 16: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	26, // 17: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	27, // 18: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	28, // 19: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	9,  // 20: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	29, // 21: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	10, // 22: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	30, // 23: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	6,  // 24: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	27, // 25: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	10, // 26: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	14, // 27: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	16, // 28: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 29: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	17, // 30: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	18, // 31: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 32: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	20, // 33: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	20, // 34: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	4,  // 12: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	0,  // 13: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	8,  // 14: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	6,  // 15: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	11, // 16: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	12, // 17: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	27, // 18: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	28, // 19: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	29, // 20: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	9,  // 21: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	30, // 22: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	10, // 23: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	31, // 24: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	6,  // 25: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	28, // 26: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	10, // 27: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	14, // 28: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	16, // 29: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 30: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	17, // 31: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	18, // 32: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 33: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	20, // 34: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	20, // 35: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }

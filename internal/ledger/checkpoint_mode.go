@@ -1,0 +1,19 @@
+package ledger
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// GetCheckpointMode returns the mode in effect for spec. It is unspecified only for a
+// program that 0.1.0 accepted without a declaration, whose mode the exec driver infers.
+func GetCheckpointMode(spec *ledgerpb.Spec) umbrav1.CheckpointMode {
+	switch {
+	case spec.GetExec() == nil:
+		return umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+	case spec.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED:
+		return spec.CheckpointMode
+	}
+	return jobapi.CheckpointModes[spec.Exec.Env[jobapi.CheckpointModeVariable]]
+}
