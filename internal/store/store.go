@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -158,6 +160,9 @@ func openExisting(config Config) (*Store, error) {
 	if _, err := fs.Stat(fs.PathJoin(config.Directory, corruptionMarker)); err == nil {
 		return nil, errors.Join(ErrCorrupt, lock.Close())
 	}
+	if err := checkPebbleFormat(fs, config.Directory); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	if s.db, err = pebble.Open(config.Directory, s.options); err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Directory, err), lock.Close())
 	}
@@ -166,6 +171,15 @@ func openExisting(config Config) (*Store, error) {
 	}
 	go s.runWriter()
 	return s, nil
+}
+
+// checkPebbleFormat refuses the store of a later Pebble, for which pebble.Open returns an error that looks like damage.
+func checkPebbleFormat(fs vfs.FS, directory string) error {
+	marker, err := atomicfs.ReadMarker(fs, directory, "format-version")
+	if version, _ := strconv.ParseUint(marker, 10, 64); version > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("%w: directory=%s has Pebble format %d, and this release reads at most %d", ErrUnsupportedFormat, directory, version, pebble.FormatNewest)
+	}
+	return err
 }
 
 // makeOptions lets level 0 grow deep, since requestFilter answers most lookups and each

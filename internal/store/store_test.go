@@ -412,3 +412,24 @@ func TestStoreInUseIsNotSetAside(t *testing.T) {
 		t.Errorf("Open error = %v, expected %v and an intact store", err, errLocked)
 	}
 }
+
+func TestStoreOfALaterPebbleIsRefusedAndKept(t *testing.T) {
+	config := Config{FS: vfs.Default, Directory: filepath.Join(t.TempDir(), "store"), Logger: slog.New(slog.DiscardHandler)}
+	f := openFixture(t, config)
+	f.putTask("a", "x", pending)
+	f.close()
+	laterMarker := filepath.Join(config.Directory, "marker.format-version.000900.900")
+	if err := os.WriteFile(laterMarker, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	if _, err := Open(config); !errors.Is(err, ErrUnsupportedFormat) {
+		t.Fatalf("Open error = %v, expected %v", err, ErrUnsupportedFormat)
+	}
+	if err := os.Remove(laterMarker); err != nil {
+		t.Fatal(err)
+	}
+	if openFixture(t, config).findTask("a", "x") == nil {
+		t.Error("the task is gone after the refusal")
+	}
+}
