@@ -142,12 +142,15 @@ func (c *Checker) checkNoNUL(field, text string) {
 
 func toWatts(milliwatts int64) float64 { return float64(milliwatts) / 1000 }
 
-// ToTimestamp converts Unix milliseconds. 0 is nil.
+// maxTime is the last Unix millisecond of the year 9999, after which a Timestamp has no JSON form.
+const maxTime = 253_402_300_799_999
+
+// ToTimestamp converts Unix milliseconds. 0 is nil, and a time after maxTime is maxTime.
 func ToTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {
 	if unixMilliseconds == 0 {
 		return nil
 	}
-	return timestamppb.New(time.UnixMilli(unixMilliseconds))
+	return timestamppb.New(time.UnixMilli(min(unixMilliseconds, maxTime)))
 }
 
 func toDuration(milliseconds int64) *durationpb.Duration {

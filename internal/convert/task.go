@@ -28,6 +28,7 @@ type timestampCache struct {
 
 // convertTime is ToTimestamp for a result that nobody modifies.
 func (c *timestampCache) convertTime(unixMilliseconds int64) *timestamppb.Timestamp {
+	unixMilliseconds = min(unixMilliseconds, maxTime)
 	for index := 0; index < len(c.times) && unixMilliseconds > 0; index++ {
 		if message := &c.messages[index]; c.times[index] == 0 || c.times[index] == unixMilliseconds {
 			c.times[index], message.Seconds, message.Nanos = unixMilliseconds, unixMilliseconds/1000, int32(unixMilliseconds%1000)*1e6
