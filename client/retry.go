@@ -25,9 +25,9 @@ const (
 // share, so that an operator's write or a change of an artifact takes effect at most once.
 const IdempotencyKeyHeader = "idempotency-key"
 
-// addIdempotencyKey gives a call a random key, unless ctx has one. Tasks have request IDs instead.
+// addIdempotencyKey gives a call a random key, unless ctx has one. A submission has a request ID instead.
 func addIdempotencyKey(ctx context.Context, method string) context.Context {
-	if strings.HasPrefix(method, "/umbra.v1.TaskService/") {
+	if strings.HasPrefix(method, "/umbra.v1.TaskService/Submit") {
 		return ctx
 	}
 	if headers, _ := metadata.FromOutgoingContext(ctx); len(headers[IdempotencyKeyHeader]) > 0 {

@@ -129,9 +129,13 @@ If a host is gone or has a new address, pass the same --servers on every server.
 			return err
 		}
 		return printResult(command, map[string]any{"restoredShards": shards, "otherRequiredServers": otherServers}, func(rows *table) {
-			rows.addRow(fmt.Sprintf("Restored %s. Start this server.", formatCount(len(shards), "shard")))
+			if len(shards) == 0 {
+				rows.addRow("This server is prepared, and will copy its shards from the others. Start it.")
+			} else {
+				rows.addRow(fmt.Sprintf("Restored %s. Start this server.", formatCount(len(shards), "shard")))
+			}
 			if len(otherServers) > 0 {
-				rows.addRow(fmt.Sprintf("The other shards have no leader until you also restore and start %s.", strings.Join(otherServers, ", ")))
+				rows.addRow(fmt.Sprintf("Some shards have no leader until you also restore and start %s.", strings.Join(otherServers, ", ")))
 			}
 		})
 	}
@@ -185,6 +189,7 @@ func addRestoreRows(rows *table, reports []*umbrav1.RestoreReport) {
 			}
 		}
 		addNames("Resumes from a newer checkpoint", report.NewerCheckpoints)
+		addNames("May run again, also if it was cancelled or has ended since the backup", report.MayRunAgain)
 		addNames("Ended, outcome unknown", report.EndedTasks)
 		addNames("Lost, submit again", report.UnknownTasks)
 		addNames("Checkpoint lost", report.LostCheckpoints)

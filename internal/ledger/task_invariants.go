@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -25,7 +26,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if err := s.checkPlacement(transaction, task); err != nil {
 		return err
 	}
-	if err := checkEpoch(old, task); err != nil {
+	if err := s.checkEpoch(old, task); err != nil {
 		return err
 	}
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
@@ -107,9 +108,14 @@ func (s *State) checkReservation(transaction *ledgerpb.Transaction, cellName str
 	return nil
 }
 
+// GetNextEpoch returns the epoch that follows that of task, which may be nil.
+func (s *State) GetNextEpoch(task *ledgerpb.Task) uint64 {
+	return cmp.Or(task.GetEpoch(), s.policy.EpochFloor) + 1
+}
+
 // checkEpoch requires a new epoch whenever an instance is created or fenced. A
 // task that an exit finishes carries the epoch of the instance that reported it.
-func checkEpoch(old, task *ledgerpb.Task) error {
+func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 	wasStarted, expectedEpoch := IsStarted(old), old.GetEpoch()
 	switch {
 	case task.Status == ledgerpb.Status_STATUS_SUCCEEDED:
@@ -122,7 +128,7 @@ func checkEpoch(old, task *ledgerpb.Task) error {
 			expectedEpoch++
 		}
 	case wasStarted != IsStarted(task):
-		expectedEpoch++
+		expectedEpoch = s.GetNextEpoch(old)
 	case wasStarted && task.Cell != old.Cell:
 		expectedEpoch++
 		if task.Cell != old.Move.GetTarget() || !isNewCheckpoint(old, task) {

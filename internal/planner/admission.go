@@ -41,7 +41,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	}
 	// The import of an existing request ID is never refused.
 	if p.fullTenants[command.Tenant] && (!command.HasOwner || command.ForwardTo == nil) {
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE,
+		return refuse(ledgerpb.Refusal_REFUSAL_HISTORY_LIMIT,
 			"the finished tasks of tenant %q have reached the policy's history limit; wait until some expire, or ask an operator to raise it", command.Tenant)
 	}
 	if command.ForwardTo != nil {
@@ -55,7 +55,8 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	}
 	task, result := p.newTask(now, command)
 	displaced := p.admitTask(now, task, owner)
-	if command.OverflowTo != nil && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
+	// During a restore, the other shards may not have this shard's epoch floor yet.
+	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
 		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}

@@ -27,14 +27,19 @@ const (
 type callKey struct {
 	id     uint64
 	bucket string
+	// isRefusalOnly omits the record of a success. A task that was cancelled or approved stays so.
+	isRefusalOnly bool
 }
 
 func getCallKey(command *ledgerpb.Command) callKey {
 	if id := command.GetArtifact().GetCallId(); id != 0 {
-		return callKey{id, fmt.Sprintf("calls/tenant/%q/%d", command.GetArtifact().Tenant, id%tenantBucketCount)}
+		return callKey{id: id, bucket: fmt.Sprintf("calls/tenant/%q/%d", command.GetArtifact().Tenant, id%tenantBucketCount)}
 	}
 	if id := command.Audit.GetCallId(); id != 0 {
-		return callKey{id, fmt.Sprintf("calls/operator/%d", id%operatorBucketCount)}
+		return callKey{id: id, bucket: fmt.Sprintf("calls/operator/%d", id%operatorBucketCount)}
+	}
+	if call := command.TaskCall; call != nil {
+		return callKey{id: call.Id, bucket: fmt.Sprintf("calls/task/%q/%d", call.Tenant, call.Id%tenantBucketCount), isRefusalOnly: true}
 	}
 	return callKey{}
 }
@@ -46,9 +51,12 @@ func (p *Planner) executeOnce(now int64, command *ledgerpb.Command, key callKey)
 			return p.answerRepeatedCall(command, ledgerpb.Refusal(record[callRecordBytes-1]))
 		}
 	}
-	p.callBucket = p.appendCallRecord(key, ledgerpb.Refusal_REFUSAL_NONE)
+	if !key.isRefusalOnly {
+		p.callBucket = p.appendCallRecord(key, ledgerpb.Refusal_REFUSAL_NONE)
+	}
 	result := p.executeCommand(now, command)
-	if p.callBucket != nil && isFinalOutcome(result.Refusal) {
+	needsRecord := p.callBucket != nil || key.isRefusalOnly && result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND
+	if needsRecord && isFinalOutcome(result.Refusal) {
 		// The command changed nothing, and must change nothing in a later state either.
 		p.callBucket, p.audit = p.appendCallRecord(key, result.Refusal), nil
 		result = p.commitResult(p.newTransaction(now), result)
@@ -59,8 +67,12 @@ func (p *Planner) executeOnce(now int64, command *ledgerpb.Command, key callKey)
 
 // isFinalOutcome reports whether nobody retries a command that ended with refusal.
 func isFinalOutcome(refusal ledgerpb.Refusal) bool {
-	return refusal == ledgerpb.Refusal_REFUSAL_NONE || refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND ||
-		refusal == ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS || refusal == ledgerpb.Refusal_REFUSAL_WRONG_STATE
+	switch refusal {
+	case ledgerpb.Refusal_REFUSAL_NONE, ledgerpb.Refusal_REFUSAL_NOT_FOUND, ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
+		ledgerpb.Refusal_REFUSAL_WRONG_STATE, ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA:
+		return true
+	}
+	return false
 }
 
 // appendCallRecord returns the call's bucket as the next transaction must write it.

@@ -23,7 +23,7 @@ func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration
 		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
 	}
 	if record.Platform != registration.Platform {
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q belongs to platform %q, not %q",
+		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 			record.Name, record.Platform, registration.Platform)
 	}
 	c.heartbeats[record.Name] = now

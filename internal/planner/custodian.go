@@ -250,5 +250,5 @@ func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Resu
 	case *ledgerpb.Report_ReplicaFailure:
 		return c.replaceFailedReplica(now, cellName, kind.ReplicaFailure)
 	}
-	return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "command has no known kind")
+	return refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "the shard's leader does not know this command; upgrade every server")
 }

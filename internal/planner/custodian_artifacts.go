@@ -61,7 +61,7 @@ func (c *custodian) createArtifact(now int64, command *ledgerpb.ArtifactCommand,
 	}
 	used := c.artifactUsage[command.Tenant]
 	if used.count >= MaxArtifactCount {
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the tenant has %d artifacts in this shard, which is the limit", used.count)
+		return refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "the tenant has %d artifacts in this shard, which is the limit", used.count)
 	}
 	if refusal := c.planner.checkStorageQuota(command.Tenant, used.byteCount, create.SizeBytes); refusal != nil {
 		return refusal

@@ -582,5 +582,5 @@ func TestTenantCannotCreateUnlimitedEmptyArtifacts(t *testing.T) {
 	for index := range planner.MaxArtifactCount {
 		create(index, pb.Refusal_REFUSAL_NONE)
 	}
-	create(-1, pb.Refusal_REFUSAL_WRONG_STATE)
+	create(-1, pb.Refusal_REFUSAL_STORAGE_QUOTA)
 }

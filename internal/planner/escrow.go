@@ -108,7 +108,7 @@ func (p *Planner) checkStorageQuota(name string, usedBytes, sizeBytes int64) *le
 	case usedBytes+sizeBytes <= share:
 		return nil
 	case usedBytes+sizeBytes > total:
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
+		return refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
 	default:
 		p.noteShortfall(name, shortfall{storageBytes: sizeBytes})
 		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",

@@ -123,7 +123,7 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 			record = copyCell(cell.Record)
 		}
 		if record.Platform != publication.Platform {
-			result = refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q belongs to platform %q, not %q",
+			result = refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 				record.Name, record.Platform, publication.Platform)
 			continue
 		}

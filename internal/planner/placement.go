@@ -195,7 +195,7 @@ func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry)
 	start := max(now, task.Reservation[0].Start)
 	task.WorkTime = start + p.custodian.estimateStagingTime(task, cell.Cell)
 	task.Status = ledgerpb.Status_STATUS_STARTED
-	task.Epoch++
+	task.Epoch = p.state.GetNextEpoch(task)
 	if task.StartedAt == 0 {
 		task.StartedAt = start
 	}

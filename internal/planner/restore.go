@@ -27,12 +27,16 @@ const (
 // Agents, clients and outside stores have seen the lost part. Every counter
 // therefore jumps past any value that it could have reached: an epoch, revision
 // or decision version by one for each lost millisecond, and the sequence, from
-// which IDs and grants derive, by more. Every instance is fenced. The shard then
+// which IDs and grants derive, by more. A task that only the lost part had may be
+// submitted again, so Policy.EpochFloor rises too. Every instance is fenced. The shard then
 // reconciles: cells list their data, the ledger adopts the newest checkpoints,
 // and nothing is deleted or resumed until an operator finishes the restore.
 func PlanRestore(state *ledger.State, now int64) []*ledgerpb.Transaction {
 	now = max(now, state.Time())
 	jump := uint64(now - state.Time() + minLostTime)
+	policy := proto.CloneOf(state.Policy())
+	// The time also exceeds the epochs that followed an earlier restore, which this backup may precede.
+	policy.EpochFloor = max(policy.EpochFloor+jump, uint64(now))
 	var transactions []*ledgerpb.Transaction
 	addTransaction := func() *ledgerpb.Transaction {
 		sequence := state.Sequence() + jump*maxTransactionsPerMillisecond + uint64(len(transactions))
@@ -57,10 +61,17 @@ func PlanRestore(state *ledger.State, now int64) []*ledgerpb.Transaction {
 	for tasks := range slices.Chunk(state.Tasks(), restoreChunkRecords) {
 		transaction := addTransaction()
 		for _, task := range tasks {
-			transaction.Tasks = append(transaction.Tasks, restoreTask(now, state.Time(), task, jump))
+			restored := restoreTask(now, state.Time(), task, jump)
+			restored.Epoch = max(restored.Epoch, policy.EpochFloor)
+			transaction.Tasks = append(transaction.Tasks, restored)
+			if len(report.MayRunAgain) < maxReportedTaskCount {
+				report.MayRunAgain = append(report.MayRunAgain, &umbrav1.TaskName{Tenant: task.Tenant, RequestId: task.RequestId})
+			}
 		}
 	}
+	report.Truncated = state.TaskCount() > maxReportedTaskCount
 	transaction := addTransaction()
+	transaction.Policy = policy
 	transaction.Settings = []*ledgerpb.Setting{
 		encodeRestoreReport(transaction, report), {Key: ledger.ReconcilingKey, Value: []byte("true"), Revision: transaction.Sequence},
 	}
@@ -147,6 +158,7 @@ func adoptCheckpoint(now int64, old *ledgerpb.Task, stored *ledgerpb.Checkpoint,
 		finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"
 		addTaskName(report, &report.EndedTasks, task.Tenant, task.RequestId)
+		report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
 	} else {
 		addTaskName(report, &report.NewerCheckpoints, task.Tenant, task.RequestId)
 	}
@@ -166,6 +178,7 @@ func (c *custodian) finishRestore(now int64, command *ledgerpb.FinishRestoreComm
 	for _, object := range c.state.Objects() {
 		if task := c.state.Task(object.Id); c.isUnrecoverable(object, task) {
 			addTaskName(report, &report.LostCheckpoints, task.Tenant, task.RequestId)
+			report.MayRunAgain = slices.DeleteFunc(report.MayRunAgain, matchTaskName(task.Tenant, task.RequestId))
 		}
 	}
 	report.FinishTime = toTimestamp(now)
@@ -204,12 +217,16 @@ func encodeRestoreReport(transaction *ledgerpb.Transaction, report *umbrav1.Rest
 
 func addTaskName(report *umbrav1.RestoreReport, names *[]*umbrav1.TaskName, tenant, requestID string) {
 	switch {
-	case slices.ContainsFunc(*names, func(name *umbrav1.TaskName) bool { return name.RequestId == requestID && name.Tenant == tenant }):
+	case slices.ContainsFunc(*names, matchTaskName(tenant, requestID)):
 	case len(*names) == maxReportedTaskCount:
 		report.Truncated = true
 	default:
 		*names = append(*names, &umbrav1.TaskName{Tenant: tenant, RequestId: requestID})
 	}
+}
+
+func matchTaskName(tenant, requestID string) func(*umbrav1.TaskName) bool {
+	return func(name *umbrav1.TaskName) bool { return name.RequestId == requestID && name.Tenant == tenant }
 }
 
 func toTimestamp(unixMilliseconds int64) *timestamppb.Timestamp {

@@ -1,10 +1,15 @@
 package planner
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
 
 func (p *Planner) setPolicy(now int64, policy *ledgerpb.Policy, readSequence *uint64) *ledgerpb.Result {
 	transaction := p.newTransaction(now)
-	transaction.Policy = policy
+	transaction.Policy = proto.CloneOf(policy)
+	transaction.Policy.EpochFloor = max(policy.EpochFloor, p.state.Policy().EpochFloor)
 	return p.commitIfUnchanged(transaction, "revision/policy", readSequence)
 }
 

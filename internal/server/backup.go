@@ -133,12 +133,39 @@ func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord,
 	if err := s.repairEveryPointer(ctx, shards); err != nil {
 		return err
 	}
+	if err := s.spreadEpochFloor(ctx, shards); err != nil {
+		return err
+	}
 	for _, shardID := range shards {
 		command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: isForced}}}
 		_, shardErr := s.execute(ctx, shardID, command)
 		err = cmp.Or(err, shardErr)
 	}
 	return err
+}
+
+// spreadEpochFloor gives every shard the highest epoch floor of restoredShards, since any may get a lost task when it is submitted again.
+func (s *Server) spreadEpochFloor(ctx context.Context, restoredShards []uint32) error {
+	var floor uint64
+	for _, shardID := range restoredShards {
+		policy, err := s.readPolicy(ctx, shardID)
+		if err != nil {
+			return err
+		}
+		floor = max(floor, policy.EpochFloor)
+	}
+	return forEachShard(s.loadView().shardCount, func(shardID uint32) error {
+		for {
+			_, err := s.updatePolicy(ctx, shardID, nil, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
+				policy := proto.CloneOf(stored)
+				policy.EpochFloor = max(policy.EpochFloor, floor)
+				return policy, nil
+			})
+			if status.Code(err) != codes.Aborted {
+				return err
+			}
+		}
+	})
 }
 
 func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -27,12 +28,24 @@ var finalRefusals = map[codes.Code]ledgerpb.Refusal{
 // write to target. Without an idempotency key it is random, which still
 // identifies the attempts that this server makes.
 func hashCall(ctx context.Context, target string) [sha256.Size]byte {
-	keys := metadata.ValueFromIncomingContext(ctx, client.IdempotencyKeyHeader)
-	if len(keys) == 0 || keys[0] == "" {
-		keys = []string{rand.Text()}
+	key := getIdempotencyKey(ctx)
+	if key == "" {
+		key = rand.Text()
 	}
 	origin := getCaller(ctx)
-	return sha256.Sum256(fmt.Appendf(nil, "%q", []string{origin.claims.ID, keys[0], origin.method, target}))
+	return sha256.Sum256(fmt.Appendf(nil, "%q", []string{origin.claims.ID, key, origin.method, target}))
+}
+
+func getIdempotencyKey(ctx context.Context) string {
+	return cmp.Or(metadata.ValueFromIncomingContext(ctx, client.IdempotencyKeyHeader)...)
+}
+
+// newTaskCall identifies the call of ctx, which changes the task. It is nil without an idempotency key.
+func newTaskCall(ctx context.Context, key *ledgerpb.TaskKey) *ledgerpb.TaskCall {
+	if getIdempotencyKey(ctx) == "" {
+		return nil
+	}
+	return &ledgerpb.TaskCall{Tenant: getCaller(ctx).claims.Tenant, Id: deriveCallID(ctx, describeTask(key))}
 }
 
 // deriveCallID returns the ID by which a shard executes the call's write to target at most once. It is never 0.

@@ -140,3 +140,33 @@ func (c *testCluster) requireDraining(t *testing.T, cell string, expected bool) 
 		t.Fatalf("draining of %s = %v, expected %v", cell, !expected, expected)
 	}
 }
+
+func TestDelayedCancelSparesATaskThatWasSubmittedLater(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1"}}), t.Context()
+	c.publishCells("p0", "p1")
+	// One request ID on each platform, so that the home owns one task and only points to the other.
+	home := c.nodes["s0"].server.loadView().FindHomes(testTenant, "task").Current
+	requestIDs := []string{"task"}
+	for index := 0; len(requestIDs) < 2; index++ {
+		if id := fmt.Sprint("task-", index); c.nodes["s0"].server.loadView().FindHomes(testTenant, id).Current == home {
+			requestIDs = append(requestIDs, id)
+		}
+	}
+	for index, requestID := range requestIDs {
+		request := &umbrav1.CancelTaskRequest{Tenant: testTenant, RequestId: requestID}
+		deliver := c.recordAttempt(func(operator *client.Client) {
+			requireCode(t, codes.NotFound, getError(operator.Tasks.CancelTask(ctx, request)))
+		})
+		requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(10, fmt.Sprint("p", index))))
+
+		requireCode(t, codes.NotFound, getError(deliver()))
+
+		if task := requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})).Task; client.IsFinished(task.State) {
+			t.Errorf("state of %s = %s, expected it to be unfinished", requestID, task.State)
+		}
+		if task := requireValue(c.operator.Tasks.CancelTask(ctx, request)).Task; task.State != umbrav1.TaskState_TASK_STATE_CANCELLED {
+			t.Errorf("state of %s after a new call = %s, expected cancelled", requestID, task.State)
+		}
+	}
+}

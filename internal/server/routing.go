@@ -203,12 +203,27 @@ func (s *Server) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 	return pointer, err
 }
 
-// executeOnTask runs command on the shard that owns the task.
+// executeOnTask runs command on the shard that owns the task. The task's home records a call
+// that found no task, so that a delayed attempt of it cannot change a task that is submitted later.
 func (s *Server) executeOnTask(ctx context.Context, key *ledgerpb.TaskKey, command *ledgerpb.Command) (*ledgerpb.Result, error) {
 	_, owner, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	call, home := newTaskCall(ctx, key), s.loadView().FindHomes(key.Tenant, key.RequestId).Current
+	executeRefusal := func(refusal ledgerpb.Refusal) error {
+		_, err := s.execute(ctx, home, &ledgerpb.Command{TaskCall: call, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}})
+		return err
+	}
+	switch {
+	case call != nil && status.Code(err) == codes.NotFound:
+		if recordErr := executeRefusal(ledgerpb.Refusal_REFUSAL_NOT_FOUND); status.Code(recordErr) != codes.NotFound {
+			err = recordErr
+		}
+	case call != nil && err == nil && owner != home:
+		err = executeRefusal(ledgerpb.Refusal_REFUSAL_NONE)
+	}
 	if err != nil {
 		return nil, err
 	}
+	command.TaskCall = call
 	return s.execute(ctx, owner, command)
 }
 

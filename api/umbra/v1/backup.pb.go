@@ -283,7 +283,7 @@ type RestoreReport struct {
 	RestoreTime *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=restore_time,json=restoreTime,proto3" json:"restore_time,omitempty"`
 	// Unset while the cells are being reconciled.
 	FinishTime *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=finish_time,json=finishTime,proto3" json:"finish_time,omitempty"`
-	// Tasks that were unfinished in the backup. Those that have finished since then may run again.
+	// Tasks that were unfinished in the backup.
 	UnfinishedTaskCount   uint64 `protobuf:"varint,5,opt,name=unfinished_task_count,json=unfinishedTaskCount,proto3" json:"unfinished_task_count,omitempty"`
 	CellsWithoutInventory uint64 `protobuf:"varint,6,opt,name=cells_without_inventory,json=cellsWithoutInventory,proto3" json:"cells_without_inventory,omitempty"`
 	// Tasks that resume from a checkpoint that is newer than the backup.
@@ -295,7 +295,10 @@ type RestoreReport struct {
 	// Tasks that fail because no cell holds a checkpoint of them. Set when the restore finishes.
 	LostCheckpoints []*TaskName `protobuf:"bytes,10,rep,name=lost_checkpoints,json=lostCheckpoints,proto3" json:"lost_checkpoints,omitempty"`
 	// True if a list is incomplete.
-	Truncated     bool `protobuf:"varint,11,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,11,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Tasks that were unfinished in the backup, and run unless they are cancelled. A cancellation, or an
+	// exit that left no data on a cell, is lost if it came after the backup.
+	MayRunAgain   []*TaskName `protobuf:"bytes,12,rep,name=may_run_again,json=mayRunAgain,proto3" json:"may_run_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +410,13 @@ func (x *RestoreReport) GetTruncated() bool {
 	return false
 }
 
+func (x *RestoreReport) GetMayRunAgain() []*TaskName {
+	if x != nil {
+		return x.MayRunAgain
+	}
+	return nil
+}
+
 // TaskName identifies a task.
 type TaskName struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +484,7 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\x14FinishRestoreRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"J\n" +
 	"\x15FinishRestoreResponse\x121\n" +
-	"\areports\x18\x01 \x03(\v2\x17.umbra.v1.RestoreReportR\areports\"\xd6\x04\n" +
+	"\areports\x18\x01 \x03(\v2\x17.umbra.v1.RestoreReportR\areports\"\x8e\x05\n" +
 	"\rRestoreReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\vbackup_time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
@@ -490,7 +500,8 @@ const file_umbra_v1_backup_proto_rawDesc = "" +
 	"\runknown_tasks\x18\t \x03(\v2\x12.umbra.v1.TaskNameR\funknownTasks\x12=\n" +
 	"\x10lost_checkpoints\x18\n" +
 	" \x03(\v2\x12.umbra.v1.TaskNameR\x0flostCheckpoints\x12\x1c\n" +
-	"\ttruncated\x18\v \x01(\bR\ttruncated\"A\n" +
+	"\ttruncated\x18\v \x01(\bR\ttruncated\x126\n" +
+	"\rmay_run_again\x18\f \x03(\v2\x12.umbra.v1.TaskNameR\vmayRunAgain\"A\n" +
 	"\bTaskName\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -535,17 +546,18 @@ var file_umbra_v1_backup_proto_depIdxs = []int32{
 	7,  // 6: umbra.v1.RestoreReport.ended_tasks:type_name -> umbra.v1.TaskName
 	7,  // 7: umbra.v1.RestoreReport.unknown_tasks:type_name -> umbra.v1.TaskName
 	7,  // 8: umbra.v1.RestoreReport.lost_checkpoints:type_name -> umbra.v1.TaskName
-	0,  // 9: umbra.v1.BackupService.CreateBackup:input_type -> umbra.v1.CreateBackupRequest
-	2,  // 10: umbra.v1.BackupService.GetRestore:input_type -> umbra.v1.GetRestoreRequest
-	4,  // 11: umbra.v1.BackupService.FinishRestore:input_type -> umbra.v1.FinishRestoreRequest
-	1,  // 12: umbra.v1.BackupService.CreateBackup:output_type -> umbra.v1.CreateBackupResponse
-	3,  // 13: umbra.v1.BackupService.GetRestore:output_type -> umbra.v1.GetRestoreResponse
-	5,  // 14: umbra.v1.BackupService.FinishRestore:output_type -> umbra.v1.FinishRestoreResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 9: umbra.v1.RestoreReport.may_run_again:type_name -> umbra.v1.TaskName
+	0,  // 10: umbra.v1.BackupService.CreateBackup:input_type -> umbra.v1.CreateBackupRequest
+	2,  // 11: umbra.v1.BackupService.GetRestore:input_type -> umbra.v1.GetRestoreRequest
+	4,  // 12: umbra.v1.BackupService.FinishRestore:input_type -> umbra.v1.FinishRestoreRequest
+	1,  // 13: umbra.v1.BackupService.CreateBackup:output_type -> umbra.v1.CreateBackupResponse
+	3,  // 14: umbra.v1.BackupService.GetRestore:output_type -> umbra.v1.GetRestoreResponse
+	5,  // 15: umbra.v1.BackupService.FinishRestore:output_type -> umbra.v1.FinishRestoreResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_backup_proto_init() }

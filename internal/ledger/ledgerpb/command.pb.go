@@ -47,6 +47,14 @@ const (
 	Refusal_REFUSAL_STALE_ROUTE Refusal = 9
 	// The shard is being restored, so it may have lost its pointer to the request's owner.
 	Refusal_REFUSAL_POINTER_UNCERTAIN Refusal = 10
+	// The tenant's finished tasks have reached Policy.history_limit.
+	Refusal_REFUSAL_HISTORY_LIMIT Refusal = 11
+	// The tenant's artifacts have reached their quota of bytes, or their maximum count.
+	Refusal_REFUSAL_STORAGE_QUOTA Refusal = 12
+	// The cell is registered on another platform.
+	Refusal_REFUSAL_WRONG_PLATFORM Refusal = 13
+	// The leader's release does not have the command's kind.
+	Refusal_REFUSAL_UNKNOWN_COMMAND Refusal = 14
 )
 
 // Enum value maps for Refusal.
@@ -63,6 +71,10 @@ var (
 		8:  "REFUSAL_INTERNAL",
 		9:  "REFUSAL_STALE_ROUTE",
 		10: "REFUSAL_POINTER_UNCERTAIN",
+		11: "REFUSAL_HISTORY_LIMIT",
+		12: "REFUSAL_STORAGE_QUOTA",
+		13: "REFUSAL_WRONG_PLATFORM",
+		14: "REFUSAL_UNKNOWN_COMMAND",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -76,6 +88,10 @@ var (
 		"REFUSAL_INTERNAL":            8,
 		"REFUSAL_STALE_ROUTE":         9,
 		"REFUSAL_POINTER_UNCERTAIN":   10,
+		"REFUSAL_HISTORY_LIMIT":       11,
+		"REFUSAL_STORAGE_QUOTA":       12,
+		"REFUSAL_WRONG_PLATFORM":      13,
+		"REFUSAL_UNKNOWN_COMMAND":     14,
 	}
 )
 
@@ -113,6 +129,8 @@ type Command struct {
 	Audit *AuditRecord `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
 	// If set, set_policy and set_quota are refused once the record that they replace is newer than this sequence.
 	ReadSequence *uint64 `protobuf:"varint,30,opt,name=read_sequence,json=readSequence,proto3,oneof" json:"read_sequence,omitempty"`
+	// If set, the command is refused if an earlier attempt of this call found no task.
+	TaskCall *TaskCall `protobuf:"bytes,32,opt,name=task_call,json=taskCall,proto3" json:"task_call,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Command_Submit
@@ -178,6 +196,13 @@ func (x *Command) GetReadSequence() uint64 {
 		return *x.ReadSequence
 	}
 	return 0
+}
+
+func (x *Command) GetTaskCall() *TaskCall {
+	if x != nil {
+		return x.TaskCall
+	}
+	return nil
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -434,6 +459,60 @@ func (*Command_FinishRestore) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
 
+// TaskCall identifies all attempts of a call that changes a task.
+type TaskCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's tenant; empty for an operator or approver.
+	Tenant        string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskCall) Reset() {
+	*x = TaskCall{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskCall) ProtoMessage() {}
+
+func (x *TaskCall) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskCall.ProtoReflect.Descriptor instead.
+func (*TaskCall) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TaskCall) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TaskCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // TaskKey identifies a task to its tenant.
 type TaskKey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -445,7 +524,7 @@ type TaskKey struct {
 
 func (x *TaskKey) Reset() {
 	*x = TaskKey{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +536,7 @@ func (x *TaskKey) String() string {
 func (*TaskKey) ProtoMessage() {}
 
 func (x *TaskKey) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[1]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +549,7 @@ func (x *TaskKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskKey.ProtoReflect.Descriptor instead.
 func (*TaskKey) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TaskKey) GetTenant() string {
@@ -508,7 +587,7 @@ type SubmitCommand struct {
 
 func (x *SubmitCommand) Reset() {
 	*x = SubmitCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +599,7 @@ func (x *SubmitCommand) String() string {
 func (*SubmitCommand) ProtoMessage() {}
 
 func (x *SubmitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +612,7 @@ func (x *SubmitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitCommand.ProtoReflect.Descriptor instead.
 func (*SubmitCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitCommand) GetTenant() string {
@@ -602,7 +681,7 @@ type ApproveCommand struct {
 
 func (x *ApproveCommand) Reset() {
 	*x = ApproveCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -614,7 +693,7 @@ func (x *ApproveCommand) String() string {
 func (*ApproveCommand) ProtoMessage() {}
 
 func (x *ApproveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -627,7 +706,7 @@ func (x *ApproveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveCommand.ProtoReflect.Descriptor instead.
 func (*ApproveCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ApproveCommand) GetKey() *TaskKey {
@@ -653,7 +732,7 @@ type PublishCommand struct {
 
 func (x *PublishCommand) Reset() {
 	*x = PublishCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +744,7 @@ func (x *PublishCommand) String() string {
 func (*PublishCommand) ProtoMessage() {}
 
 func (x *PublishCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +757,7 @@ func (x *PublishCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishCommand.ProtoReflect.Descriptor instead.
 func (*PublishCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PublishCommand) GetPublications() []*Publication {
@@ -701,7 +780,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +792,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +805,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Publication) GetCell() string {
@@ -768,7 +847,7 @@ type DrainCommand struct {
 
 func (x *DrainCommand) Reset() {
 	*x = DrainCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +859,7 @@ func (x *DrainCommand) String() string {
 func (*DrainCommand) ProtoMessage() {}
 
 func (x *DrainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +872,7 @@ func (x *DrainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCommand.ProtoReflect.Descriptor instead.
 func (*DrainCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainCommand) GetCell() string {
@@ -821,7 +900,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +912,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +925,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FinishRestoreCommand) GetForce() bool {
@@ -867,7 +946,7 @@ type SettingsCommand struct {
 
 func (x *SettingsCommand) Reset() {
 	*x = SettingsCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +958,7 @@ func (x *SettingsCommand) String() string {
 func (*SettingsCommand) ProtoMessage() {}
 
 func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +971,7 @@ func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsCommand.ProtoReflect.Descriptor instead.
 func (*SettingsCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SettingsCommand) GetSettings() []*Setting {
@@ -922,7 +1001,7 @@ type ArtifactCommand struct {
 
 func (x *ArtifactCommand) Reset() {
 	*x = ArtifactCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1013,7 @@ func (x *ArtifactCommand) String() string {
 func (*ArtifactCommand) ProtoMessage() {}
 
 func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1026,7 @@ func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactCommand.ProtoReflect.Descriptor instead.
 func (*ArtifactCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ArtifactCommand) GetTenant() string {
@@ -1055,7 +1134,7 @@ type CreateArtifact struct {
 
 func (x *CreateArtifact) Reset() {
 	*x = CreateArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1146,7 @@ func (x *CreateArtifact) String() string {
 func (*CreateArtifact) ProtoMessage() {}
 
 func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1159,7 @@ func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateArtifact.ProtoReflect.Descriptor instead.
 func (*CreateArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateArtifact) GetSizeBytes() int64 {
@@ -1107,7 +1186,7 @@ type CommitArtifact struct {
 
 func (x *CommitArtifact) Reset() {
 	*x = CommitArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1198,7 @@ func (x *CommitArtifact) String() string {
 func (*CommitArtifact) ProtoMessage() {}
 
 func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1211,7 @@ func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArtifact.ProtoReflect.Descriptor instead.
 func (*CommitArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CommitArtifact) GetContent() *Content {
@@ -1165,7 +1244,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1256,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1269,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1232,10 +1311,11 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xeb\a\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xa0\b\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
-	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x125\n" +
+	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
+	"\ttask_call\x18  \x01(\v2\x16.umbra.ledger.TaskCallR\btaskCall\x125\n" +
 	"\x06submit\x18\x02 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x06submit\x121\n" +
 	"\x04plan\x18\x03 \x01(\v2\x1b.umbra.ledger.SubmitCommandH\x00R\x04plan\x121\n" +
 	"\aexplain\x18\x04 \x01(\v2\x15.umbra.ledger.TaskKeyH\x00R\aexplain\x12/\n" +
@@ -1256,7 +1336,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestore\x12/\n" +
 	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuseB\x06\n" +
 	"\x04kindB\x10\n" +
-	"\x0e_read_sequence\"@\n" +
+	"\x0e_read_sequence\"2\n" +
+	"\bTaskCall\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"@\n" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1313,7 +1396,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
 	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated*\x9c\x02\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated*\x8b\x03\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1326,7 +1409,11 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x10REFUSAL_INTERNAL\x10\b\x12\x17\n" +
 	"\x13REFUSAL_STALE_ROUTE\x10\t\x12\x1d\n" +
 	"\x19REFUSAL_POINTER_UNCERTAIN\x10\n" +
-	"B:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x12\x19\n" +
+	"\x15REFUSAL_HISTORY_LIMIT\x10\v\x12\x19\n" +
+	"\x15REFUSAL_STORAGE_QUOTA\x10\f\x12\x1a\n" +
+	"\x16REFUSAL_WRONG_PLATFORM\x10\r\x12\x1b\n" +
+	"\x17REFUSAL_UNKNOWN_COMMAND\x10\x0eB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once
@@ -1341,71 +1428,73 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
-	(*TaskKey)(nil),              // 2: umbra.ledger.TaskKey
-	(*SubmitCommand)(nil),        // 3: umbra.ledger.SubmitCommand
-	(*ApproveCommand)(nil),       // 4: umbra.ledger.ApproveCommand
-	(*PublishCommand)(nil),       // 5: umbra.ledger.PublishCommand
-	(*Publication)(nil),          // 6: umbra.ledger.Publication
-	(*DrainCommand)(nil),         // 7: umbra.ledger.DrainCommand
-	(*FinishRestoreCommand)(nil), // 8: umbra.ledger.FinishRestoreCommand
-	(*SettingsCommand)(nil),      // 9: umbra.ledger.SettingsCommand
-	(*ArtifactCommand)(nil),      // 10: umbra.ledger.ArtifactCommand
-	(*CreateArtifact)(nil),       // 11: umbra.ledger.CreateArtifact
-	(*CommitArtifact)(nil),       // 12: umbra.ledger.CommitArtifact
-	(*Result)(nil),               // 13: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 14: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 15: umbra.ledger.Policy
-	(*Quota)(nil),                // 16: umbra.ledger.Quota
-	(*Registration)(nil),         // 17: umbra.ledger.Registration
-	(*Report)(nil),               // 18: umbra.ledger.Report
-	(*Spec)(nil),                 // 19: umbra.ledger.Spec
-	(*Telemetry)(nil),            // 20: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 21: umbra.ledger.LimitStep
-	(*Setting)(nil),              // 22: umbra.ledger.Setting
-	(*Content)(nil),              // 23: umbra.ledger.Content
-	(*Receipt)(nil),              // 24: umbra.ledger.Receipt
-	(*Task)(nil),                 // 25: umbra.ledger.Task
-	(*Object)(nil),               // 26: umbra.ledger.Object
+	(*TaskCall)(nil),             // 2: umbra.ledger.TaskCall
+	(*TaskKey)(nil),              // 3: umbra.ledger.TaskKey
+	(*SubmitCommand)(nil),        // 4: umbra.ledger.SubmitCommand
+	(*ApproveCommand)(nil),       // 5: umbra.ledger.ApproveCommand
+	(*PublishCommand)(nil),       // 6: umbra.ledger.PublishCommand
+	(*Publication)(nil),          // 7: umbra.ledger.Publication
+	(*DrainCommand)(nil),         // 8: umbra.ledger.DrainCommand
+	(*FinishRestoreCommand)(nil), // 9: umbra.ledger.FinishRestoreCommand
+	(*SettingsCommand)(nil),      // 10: umbra.ledger.SettingsCommand
+	(*ArtifactCommand)(nil),      // 11: umbra.ledger.ArtifactCommand
+	(*CreateArtifact)(nil),       // 12: umbra.ledger.CreateArtifact
+	(*CommitArtifact)(nil),       // 13: umbra.ledger.CommitArtifact
+	(*Result)(nil),               // 14: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 15: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 16: umbra.ledger.Policy
+	(*Quota)(nil),                // 17: umbra.ledger.Quota
+	(*Registration)(nil),         // 18: umbra.ledger.Registration
+	(*Report)(nil),               // 19: umbra.ledger.Report
+	(*Spec)(nil),                 // 20: umbra.ledger.Spec
+	(*Telemetry)(nil),            // 21: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 22: umbra.ledger.LimitStep
+	(*Setting)(nil),              // 23: umbra.ledger.Setting
+	(*Content)(nil),              // 24: umbra.ledger.Content
+	(*Receipt)(nil),              // 25: umbra.ledger.Receipt
+	(*Task)(nil),                 // 26: umbra.ledger.Task
+	(*Object)(nil),               // 27: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	14, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
-	3,  // 1: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
-	3,  // 2: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
-	2,  // 3: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
-	2,  // 4: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
-	4,  // 5: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
-	5,  // 6: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
-	7,  // 7: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	15, // 8: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	16, // 9: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	9,  // 10: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	17, // 11: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	18, // 12: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	10, // 13: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	8,  // 14: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
-	0,  // 15: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	19, // 16: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	2,  // 17: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	6,  // 18: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	20, // 19: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	21, // 20: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	22, // 21: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	11, // 22: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	12, // 23: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	23, // 24: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	24, // 25: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 26: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	25, // 27: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	26, // 28: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	15, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
+	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
+	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
+	3,  // 4: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
+	3,  // 5: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
+	5,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
+	6,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
+	8,  // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
+	16, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	17, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	10, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	18, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	19, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	11, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	9,  // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
+	20, // 17: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	3,  // 18: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	7,  // 19: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	21, // 20: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	22, // 21: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	23, // 22: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	12, // 23: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	13, // 24: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	24, // 25: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	25, // 26: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 27: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	26, // 28: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	27, // 29: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1433,8 +1522,8 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_FinishRestore)(nil),
 		(*Command_Refuse)(nil),
 	}
-	file_ledger_ledgerpb_command_proto_msgTypes[2].OneofWrappers = []any{}
-	file_ledger_ledgerpb_command_proto_msgTypes[9].OneofWrappers = []any{
+	file_ledger_ledgerpb_command_proto_msgTypes[3].OneofWrappers = []any{}
+	file_ledger_ledgerpb_command_proto_msgTypes[10].OneofWrappers = []any{
 		(*ArtifactCommand_Create)(nil),
 		(*ArtifactCommand_Commit)(nil),
 		(*ArtifactCommand_PinUntil)(nil),
@@ -1446,7 +1535,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2113,7 +2113,9 @@ type Policy struct {
 	// Bytes of retained, finished tasks from which a tenant's new submissions are refused.
 	HistoryLimit int64 `protobuf:"varint,8,opt,name=history_limit,json=historyLimit,proto3" json:"history_limit,omitempty"`
 	// The number of shards among which default_quota is divided.
-	ShardCount    uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// A task's first instance gets the epoch after this one. A restore raises it, and nothing lowers it.
+	EpochFloor    uint64 `protobuf:"varint,21,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2207,6 +2209,13 @@ func (x *Policy) GetHistoryLimit() int64 {
 func (x *Policy) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *Policy) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
 	}
 	return 0
 }
@@ -2663,7 +2672,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\x82\x03\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xa3\x03\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -2674,7 +2683,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rdefault_quota\x18\a \x01(\v2\x13.umbra.ledger.QuotaR\fdefaultQuota\x12#\n" +
 	"\rhistory_limit\x18\b \x01(\x03R\fhistoryLimit\x12\x1f\n" +
 	"\vshard_count\x18\x14 \x01(\rR\n" +
-	"shardCount\"\x97\x02\n" +
+	"shardCount\x12\x1f\n" +
+	"\vepoch_floor\x18\x15 \x01(\x04R\n" +
+	"epochFloor\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
