@@ -69,6 +69,8 @@ type order struct {
 	ExpiresAt time.Duration
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64
+	// Signal, when it first is nonzero, is sent to every process of the job.
+	Signal unix.Signal
 }
 
 // readMonotonicClock returns a time that the supervisor shares with its caller,

@@ -207,6 +207,13 @@ func (s *Sandbox) Resume() {
 	s.updateOrder(func() { s.order.PauseNumber = 0 })
 }
 
+// Signal sends signal to every process of the job, since a shell does not forward
+// one. A stopped job handles it when it resumes. Signal does not block, and only
+// its first call has an effect.
+func (s *Sandbox) Signal(signal syscall.Signal) {
+	s.updateOrder(func() { s.order.Signal = cmp.Or(s.order.Signal, signal) })
+}
+
 // HasFailed reports whether the command has ended other than with success.
 func (s *Sandbox) HasFailed() bool {
 	select {

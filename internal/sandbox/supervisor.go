@@ -95,7 +95,11 @@ func (s *supervisor) superviseJob() Exit {
 	timer := time.NewTimer(throttlePeriod)
 	for {
 		select {
-		case s.order = <-s.orders:
+		case received := <-s.orders:
+			if received.Signal != s.order.Signal {
+				_ = unix.Kill(-1, received.Signal) // fails only if the job has no process
+			}
+			s.order = received
 		case <-timer.C:
 		case <-s.childSignals:
 			if exit := s.collectChildren(); exit != nil {
