@@ -31,7 +31,7 @@ func copyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.Approved, next.SubmittedAt, next.StartedAt = task.Approved, task.SubmittedAt, task.StartedAt
 	next.FinishedAt, next.ExitCode, next.Failure = task.FinishedAt, task.ExitCode, task.Failure
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
-	next.OwnerShard = task.OwnerShard
+	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	return next
 }
 
@@ -41,6 +41,7 @@ func copyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 		Name: cell.Name, Platform: cell.Platform, Agent: cell.Agent, Liveness: cell.Liveness,
 		Incarnation: cell.Incarnation, Draining: cell.Draining, Telemetry: cell.Telemetry,
 		Limits: cell.Limits, TelemetryStale: cell.TelemetryStale, Deleted: cell.Deleted,
-		Reconciliation: cell.Reconciliation,
+		Reconciliation: cell.Reconciliation, Quarantine: cell.Quarantine,
+		DuplicateAgent: cell.DuplicateAgent, ReplacedBootIds: cell.ReplacedBootIds,
 	}
 }

@@ -20,6 +20,8 @@ func populateFields[R proto.Message](record R) R {
 			value.SetUint(1)
 		case value.Kind() == reflect.Pointer:
 			value.Set(reflect.New(field.Type.Elem()))
+		case value.Kind() == reflect.Slice && field.Type.Elem().Kind() != reflect.Pointer:
+			value.Set(reflect.MakeSlice(field.Type, 1, 1))
 		case value.Kind() == reflect.Slice:
 			value.Set(reflect.Append(value, reflect.New(field.Type.Elem().Elem())))
 		case value.Kind() == reflect.Bool:

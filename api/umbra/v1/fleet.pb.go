@@ -36,6 +36,8 @@ const (
 	CellState_CELL_STATE_UNREACHABLE CellState = 4
 	// The agent is fenced, or has never connected.
 	CellState_CELL_STATE_LOST CellState = 5
+	// The agent sends heartbeats, but its disk, its transfers or its jobs fail. See Cell.quarantine_reason.
+	CellState_CELL_STATE_QUARANTINED CellState = 6
 )
 
 // Enum value maps for CellState.
@@ -47,6 +49,7 @@ var (
 		3: "CELL_STATE_DEGRADED",
 		4: "CELL_STATE_UNREACHABLE",
 		5: "CELL_STATE_LOST",
+		6: "CELL_STATE_QUARANTINED",
 	}
 	CellState_value = map[string]int32{
 		"CELL_STATE_UNSPECIFIED": 0,
@@ -55,6 +58,7 @@ var (
 		"CELL_STATE_DEGRADED":    3,
 		"CELL_STATE_UNREACHABLE": 4,
 		"CELL_STATE_LOST":        5,
+		"CELL_STATE_QUARANTINED": 6,
 	}
 )
 
@@ -125,8 +129,12 @@ type Cell struct {
 	SensorLost bool `protobuf:"varint,25,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
 	// How many of copy_count a repair or a move has yet to bring to the cell.
 	MissingCopyCount uint32 `protobuf:"varint,26,opt,name=missing_copy_count,json=missingCopyCount,proto3" json:"missing_copy_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Why the cell gets no jobs or copies; empty unless it is quarantined. It returns by itself once it is healthy.
+	QuarantineReason string `protobuf:"bytes,40,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
+	// Describes a refused second process with the cell's credentials; empty if there is none.
+	DuplicateAgent string `protobuf:"bytes,41,opt,name=duplicate_agent,json=duplicateAgent,proto3" json:"duplicate_agent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -339,6 +347,20 @@ func (x *Cell) GetMissingCopyCount() uint32 {
 		return x.MissingCopyCount
 	}
 	return 0
+}
+
+func (x *Cell) GetQuarantineReason() string {
+	if x != nil {
+		return x.QuarantineReason
+	}
+	return ""
+}
+
+func (x *Cell) GetDuplicateAgent() string {
+	if x != nil {
+		return x.DuplicateAgent
+	}
+	return ""
 }
 
 // TimelineStep holds from start until the next step.
@@ -782,7 +804,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x89\b\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\b\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -814,7 +836,9 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\x19 \x01(\bR\n" +
 	"sensorLost\x12,\n" +
-	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\"\xf8\x01\n" +
+	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\x12+\n" +
+	"\x11quarantine_reason\x18( \x01(\tR\x10quarantineReason\x12'\n" +
+	"\x0fduplicate_agent\x18) \x01(\tR\x0eduplicateAgent\"\xf8\x01\n" +
 	"\fTimelineStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12*\n" +
 	"\x11power_limit_watts\x18\x02 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +
@@ -838,14 +862,15 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x11DrainCellResponse\"(\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x15\n" +
-	"\x13RestoreCellResponse*\xa0\x01\n" +
+	"\x13RestoreCellResponse*\xbc\x01\n" +
 	"\tCellState\x12\x1a\n" +
 	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CELL_STATE_READY\x10\x01\x12\x17\n" +
 	"\x13CELL_STATE_DRAINING\x10\x02\x12\x17\n" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
 	"\x16CELL_STATE_UNREACHABLE\x10\x04\x12\x13\n" +
-	"\x0fCELL_STATE_LOST\x10\x052\xa6\x02\n" +
+	"\x0fCELL_STATE_LOST\x10\x05\x12\x1a\n" +
+	"\x16CELL_STATE_QUARANTINED\x10\x062\xa6\x02\n" +
 	"\fFleetService\x12>\n" +
 	"\aGetCell\x12\x18.umbra.v1.GetCellRequest\x1a\x19.umbra.v1.GetCellResponse\x12D\n" +
 	"\tListCells\x12\x1a.umbra.v1.ListCellsRequest\x1a\x1b.umbra.v1.ListCellsResponse\x12D\n" +

@@ -555,9 +555,11 @@ func (x *ReportResult) GetRefusal() ledgerpb.Refusal {
 }
 
 type RegistrationRefusal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cell    string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// Another process has the cell, so this one must not run its jobs.
+	IsDuplicate   bool `protobuf:"varint,3,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *RegistrationRefusal) GetMessage() string {
 		return x.Message
 	}
 	return ""
+}
+
+func (x *RegistrationRefusal) GetIsDuplicate() bool {
+	if x != nil {
+		return x.IsDuplicate
+	}
+	return false
 }
 
 type Redirect struct {
@@ -789,10 +798,11 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\fReportResult\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12/\n" +
-	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"C\n" +
+	"\arefusal\x18\x03 \x01(\x0e2\x15.umbra.ledger.RefusalR\arefusal\"f\n" +
 	"\x13RegistrationRefusal\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"$\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x12!\n" +
+	"\fis_duplicate\x18\x03 \x01(\bR\visDuplicate\"$\n" +
 	"\bRedirect\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\">\n" +
 	"\x12ResolveCellRequest\x12\x12\n" +

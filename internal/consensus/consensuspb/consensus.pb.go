@@ -468,8 +468,10 @@ type Pong struct {
 	Membership          *Membership `protobuf:"bytes,13,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The duration of the sender's recent writes.
 	WriteNanoseconds int64 `protobuf:"varint,14,opt,name=write_nanoseconds,json=writeNanoseconds,proto3" json:"write_nanoseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sender's wall clock minus its trusted time.
+	ClockStepNanoseconds int64 `protobuf:"varint,15,opt,name=clock_step_nanoseconds,json=clockStepNanoseconds,proto3" json:"clock_step_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -596,6 +598,13 @@ func (x *Pong) GetMembership() *Membership {
 func (x *Pong) GetWriteNanoseconds() int64 {
 	if x != nil {
 		return x.WriteNanoseconds
+	}
+	return 0
+}
+
+func (x *Pong) GetClockStepNanoseconds() int64 {
+	if x != nil {
+		return x.ClockStepNanoseconds
 	}
 	return 0
 }
@@ -733,7 +742,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\x9a\x04\n" +
+	"membership\"\xd0\x04\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -754,7 +763,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\r \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
 	"membership\x12+\n" +
-	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\"!\n" +
+	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\x124\n" +
+	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\"!\n" +
 	"\vResignation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +

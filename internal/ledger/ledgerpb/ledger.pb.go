@@ -208,7 +208,7 @@ type Transaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One more than the predecessor's sequence, so a refusal voids all successors.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// Ledger time; it never decreases.
+	// Ledger time. It decreases only with rewinds_time.
 	Time     int64      `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	Tasks    []*Task    `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Cells    []*Cell    `protobuf:"bytes,4,rep,name=cells,proto3" json:"cells,omitempty"`
@@ -217,7 +217,9 @@ type Transaction struct {
 	Settings []*Setting `protobuf:"bytes,7,rep,name=settings,proto3" json:"settings,omitempty"`
 	Policy   *Policy    `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Present if an operator or approver caused the transaction.
-	Audit         *AuditRecord `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit *AuditRecord `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
+	RewindsTime   bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *Transaction) GetAudit() *AuditRecord {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Transaction) GetRewindsTime() bool {
+	if x != nil {
+		return x.RewindsTime
+	}
+	return false
 }
 
 // Spec is a validated request with its defaults filled in.
@@ -712,8 +721,10 @@ type Task struct {
 	DiscardedWork    int64  `protobuf:"varint,25,opt,name=discarded_work,json=discardedWork,proto3" json:"discarded_work,omitempty"`
 	TransferredBytes int64  `protobuf:"varint,26,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	OwnerShard       uint32 `protobuf:"varint,27,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Nil until an instance has ended through a fault of its cell.
+	Restart       *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -935,6 +946,84 @@ func (x *Task) GetOwnerShard() uint32 {
 	return 0
 }
 
+func (x *Task) GetRestart() *Restart {
+	if x != nil {
+		return x.Restart
+	}
+	return nil
+}
+
+// Restart limits the restarts that follow a fault of a cell, and so count as no attempt.
+type Restart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The task is not placed before this time.
+	NotBefore int64 `protobuf:"varint,2,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
+	// The cell of the last fault. The task does not return there before avoid_until.
+	Cell          string `protobuf:"bytes,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	AvoidUntil    int64  `protobuf:"varint,4,opt,name=avoid_until,json=avoidUntil,proto3" json:"avoid_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restart) Reset() {
+	*x = Restart{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restart) ProtoMessage() {}
+
+func (x *Restart) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restart.ProtoReflect.Descriptor instead.
+func (*Restart) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Restart) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Restart) GetNotBefore() int64 {
+	if x != nil {
+		return x.NotBefore
+	}
+	return 0
+}
+
+func (x *Restart) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *Restart) GetAvoidUntil() int64 {
+	if x != nil {
+		return x.AvoidUntil
+	}
+	return 0
+}
+
 // Decision is the committed answer. Quantities are in the units of this file.
 type Decision struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -958,7 +1047,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1059,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1072,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1096,7 +1185,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1197,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1210,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1163,7 +1252,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1264,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1277,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -1250,7 +1339,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1351,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1364,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -1345,7 +1434,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1446,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1459,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1467,7 +1556,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1568,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1581,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Object) GetId() uint64 {
@@ -1593,7 +1682,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1694,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1707,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replica) GetCell() string {
@@ -1683,13 +1772,19 @@ type Cell struct {
 	// Removes the record.
 	Deleted        bool           `protobuf:"varint,10,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	Reconciliation Reconciliation `protobuf:"varint,11,opt,name=reconciliation,proto3,enum=umbra.ledger.Reconciliation" json:"reconciliation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nil for a healthy cell.
+	Quarantine *Quarantine `protobuf:"bytes,40,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	// Nil unless a second process keeps registering the cell.
+	DuplicateAgent *DuplicateAgent `protobuf:"bytes,41,opt,name=duplicate_agent,json=duplicateAgent,proto3" json:"duplicate_agent,omitempty"`
+	// The boot_id of the last few agents that another has replaced, oldest first.
+	ReplacedBootIds []uint64 `protobuf:"fixed64,42,rep,packed,name=replaced_boot_ids,json=replacedBootIds,proto3" json:"replaced_boot_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1796,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1809,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cell) GetName() string {
@@ -1794,6 +1889,142 @@ func (x *Cell) GetReconciliation() Reconciliation {
 	return Reconciliation_RECONCILIATION_NONE
 }
 
+func (x *Cell) GetQuarantine() *Quarantine {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
+func (x *Cell) GetDuplicateAgent() *DuplicateAgent {
+	if x != nil {
+		return x.DuplicateAgent
+	}
+	return nil
+}
+
+func (x *Cell) GetReplacedBootIds() []uint64 {
+	if x != nil {
+		return x.ReplacedBootIds
+	}
+	return nil
+}
+
+// Quarantine keeps jobs and copies off a cell that sends heartbeats but does not work.
+type Quarantine struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Reason    string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	StartedAt int64                  `protobuf:"varint,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// 0 for a fault of the disk, which lasts until the agent reports its end.
+	ExpiresAt     int64 `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Quarantine) Reset() {
+	*x = Quarantine{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Quarantine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Quarantine) ProtoMessage() {}
+
+func (x *Quarantine) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
+func (*Quarantine) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Quarantine) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Quarantine) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *Quarantine) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+// DuplicateAgent is a refused process that has the credentials of a cell whose agent is alive.
+type DuplicateAgent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         *Agent                 `protobuf:"bytes,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	DetectedAt    int64                  `protobuf:"varint,2,opt,name=detected_at,json=detectedAt,proto3" json:"detected_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DuplicateAgent) Reset() {
+	*x = DuplicateAgent{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DuplicateAgent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DuplicateAgent) ProtoMessage() {}
+
+func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
+func (*DuplicateAgent) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *DuplicateAgent) GetAgent() *Agent {
+	if x != nil {
+		return x.Agent
+	}
+	return nil
+}
+
+func (x *DuplicateAgent) GetDetectedAt() int64 {
+	if x != nil {
+		return x.DetectedAt
+	}
+	return 0
+}
+
 // Agent is what a cell's agent registered.
 type Agent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1815,7 +2046,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2058,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2071,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Agent) GetAddress() string {
@@ -1914,7 +2145,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2157,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2170,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -2045,7 +2276,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2288,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2301,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -2122,7 +2353,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2365,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2378,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -2239,7 +2470,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2482,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2495,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Quota) GetTenant() string {
@@ -2337,7 +2568,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2580,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2593,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Setting) GetKey() string {
@@ -2400,7 +2631,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2643,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2656,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -2460,7 +2691,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x80\x03\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xa3\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -2470,7 +2701,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06quotas\x18\x06 \x03(\v2\x13.umbra.ledger.QuotaR\x06quotas\x121\n" +
 	"\bsettings\x18\a \x03(\v2\x15.umbra.ledger.SettingR\bsettings\x12,\n" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
-	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\"\x9d\a\n" +
+	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12!\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\x9d\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -2510,7 +2742,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xc8\a\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xf9\a\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -2547,9 +2779,17 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ediscarded_work\x18\x19 \x01(\x03R\rdiscardedWork\x12+\n" +
 	"\x11transferred_bytes\x18\x1a \x01(\x03R\x10transferredBytes\x12\x1f\n" +
 	"\vowner_shard\x18\x1b \x01(\rR\n" +
-	"ownerShardB\f\n" +
+	"ownerShard\x12/\n" +
+	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestartB\f\n" +
 	"\n" +
-	"_exit_code\"\x99\x04\n" +
+	"_exit_code\"s\n" +
+	"\aRestart\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
+	"\n" +
+	"not_before\x18\x02 \x01(\x03R\tnotBefore\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
+	"\vavoid_until\x18\x04 \x01(\x03R\n" +
+	"avoidUntil\"\x99\x04\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -2624,7 +2864,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\bR\bverified\x12\x1a\n" +
 	"\bfetching\x18\x05 \x01(\bR\bfetching\x12\x1a\n" +
-	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xc4\x03\n" +
+	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xf1\x04\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -2637,7 +2877,23 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ftelemetry_stale\x18\t \x01(\bR\x0etelemetryStale\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x01(\bR\adeleted\x12D\n" +
-	"\x0ereconciliation\x18\v \x01(\x0e2\x1c.umbra.ledger.ReconciliationR\x0ereconciliation\"\xe7\x01\n" +
+	"\x0ereconciliation\x18\v \x01(\x0e2\x1c.umbra.ledger.ReconciliationR\x0ereconciliation\x128\n" +
+	"\n" +
+	"quarantine\x18( \x01(\v2\x18.umbra.ledger.QuarantineR\n" +
+	"quarantine\x12E\n" +
+	"\x0fduplicate_agent\x18) \x01(\v2\x1c.umbra.ledger.DuplicateAgentR\x0eduplicateAgent\x12*\n" +
+	"\x11replaced_boot_ids\x18* \x03(\x06R\x0freplacedBootIds\"b\n" +
+	"\n" +
+	"Quarantine\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\x03R\tstartedAt\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\x03 \x01(\x03R\texpiresAt\"\\\n" +
+	"\x0eDuplicateAgent\x12)\n" +
+	"\x05agent\x18\x01 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x12\x1f\n" +
+	"\vdetected_at\x18\x02 \x01(\x03R\n" +
+	"detectedAt\"\xe7\x01\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -2736,7 +2992,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Status)(0),            // 0: umbra.ledger.Status
 	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
@@ -2746,73 +3002,80 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Input)(nil),          // 5: umbra.ledger.Input
 	(*Segment)(nil),        // 6: umbra.ledger.Segment
 	(*Task)(nil),           // 7: umbra.ledger.Task
-	(*Decision)(nil),       // 8: umbra.ledger.Decision
-	(*DecisionChange)(nil), // 9: umbra.ledger.DecisionChange
-	(*Content)(nil),        // 10: umbra.ledger.Content
-	(*Checkpoint)(nil),     // 11: umbra.ledger.Checkpoint
-	(*Move)(nil),           // 12: umbra.ledger.Move
-	(*Object)(nil),         // 13: umbra.ledger.Object
-	(*Replica)(nil),        // 14: umbra.ledger.Replica
-	(*Cell)(nil),           // 15: umbra.ledger.Cell
-	(*Agent)(nil),          // 16: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 17: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 18: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 19: umbra.ledger.Policy
-	(*Quota)(nil),          // 20: umbra.ledger.Quota
-	(*Setting)(nil),        // 21: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 22: umbra.ledger.AuditRecord
-	nil,                    // 23: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 24: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 25: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0), // 26: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),        // 27: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 28: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 29: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 30: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 31: umbra.v1.Output
+	(*Restart)(nil),        // 8: umbra.ledger.Restart
+	(*Decision)(nil),       // 9: umbra.ledger.Decision
+	(*DecisionChange)(nil), // 10: umbra.ledger.DecisionChange
+	(*Content)(nil),        // 11: umbra.ledger.Content
+	(*Checkpoint)(nil),     // 12: umbra.ledger.Checkpoint
+	(*Move)(nil),           // 13: umbra.ledger.Move
+	(*Object)(nil),         // 14: umbra.ledger.Object
+	(*Replica)(nil),        // 15: umbra.ledger.Replica
+	(*Cell)(nil),           // 16: umbra.ledger.Cell
+	(*Quarantine)(nil),     // 17: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil), // 18: umbra.ledger.DuplicateAgent
+	(*Agent)(nil),          // 19: umbra.ledger.Agent
+	(*Telemetry)(nil),      // 20: umbra.ledger.Telemetry
+	(*LimitStep)(nil),      // 21: umbra.ledger.LimitStep
+	(*Policy)(nil),         // 22: umbra.ledger.Policy
+	(*Quota)(nil),          // 23: umbra.ledger.Quota
+	(*Setting)(nil),        // 24: umbra.ledger.Setting
+	(*AuditRecord)(nil),    // 25: umbra.ledger.AuditRecord
+	nil,                    // 26: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),       // 27: umbra.v1.Priority
+	(*v1.ExecJob)(nil),     // 28: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0), // 29: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),        // 30: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 31: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 32: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 33: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 34: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	7,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	15, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	13, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	20, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	21, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	19, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	22, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	24, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	23, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	16, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	14, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	23, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	24, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	22, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	25, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	27, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	26, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	5,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	25, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	26, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	28, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	29, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	4,  // 12: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	0,  // 13: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	8,  // 14: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	9,  // 14: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
 	6,  // 15: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	11, // 16: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	12, // 17: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	27, // 18: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	28, // 19: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	29, // 20: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	9,  // 21: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	30, // 22: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	10, // 23: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	31, // 24: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	6,  // 25: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	28, // 26: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	10, // 27: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	14, // 28: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	16, // 29: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 30: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	17, // 31: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	18, // 32: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 33: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	20, // 34: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	20, // 35: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	12, // 16: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	13, // 17: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	8,  // 18: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	30, // 19: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	31, // 20: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	32, // 21: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	10, // 22: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	33, // 23: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	11, // 24: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	34, // 25: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	6,  // 26: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	31, // 27: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	11, // 28: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	15, // 29: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	19, // 30: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 31: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	20, // 32: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	21, // 33: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 34: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	17, // 35: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	18, // 36: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	19, // 37: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	23, // 38: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	23, // 39: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -2827,7 +3090,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -164,6 +164,7 @@ type Report struct {
 	//	*Report_ReplicaFailure
 	//	*Report_Inventory
 	//	*Report_Sensor
+	//	*Report_Disk
 	Kind          isReport_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -285,6 +286,15 @@ func (x *Report) GetSensor() *SensorReport {
 	return nil
 }
 
+func (x *Report) GetDisk() *DiskReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Report_Disk); ok {
+			return x.Disk
+		}
+	}
+	return nil
+}
+
 type isReport_Kind interface {
 	isReport_Kind()
 }
@@ -321,6 +331,10 @@ type Report_Sensor struct {
 	Sensor *SensorReport `protobuf:"bytes,9,opt,name=sensor,proto3,oneof"`
 }
 
+type Report_Disk struct {
+	Disk *DiskReport `protobuf:"bytes,40,opt,name=disk,proto3,oneof"`
+}
+
 func (*Report_Progress) isReport_Kind() {}
 
 func (*Report_Checkpoint) isReport_Kind() {}
@@ -337,6 +351,54 @@ func (*Report_Inventory) isReport_Kind() {}
 
 func (*Report_Sensor) isReport_Kind() {}
 
+func (*Report_Disk) isReport_Kind() {}
+
+// DiskReport begins or ends the quarantine of a cell whose disk fails its probes.
+type DiskReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the disk works.
+	Fault         string `protobuf:"bytes,1,opt,name=fault,proto3" json:"fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DiskReport) GetFault() string {
+	if x != nil {
+		return x.Fault
+	}
+	return ""
+}
+
 // SensorReport changes Agent.sensor_lost.
 type SensorReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +409,7 @@ type SensorReport struct {
 
 func (x *SensorReport) Reset() {
 	*x = SensorReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +421,7 @@ func (x *SensorReport) String() string {
 func (*SensorReport) ProtoMessage() {}
 
 func (x *SensorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +434,7 @@ func (x *SensorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SensorReport.ProtoReflect.Descriptor instead.
 func (*SensorReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SensorReport) GetLost() bool {
@@ -396,7 +458,7 @@ type ProgressReport struct {
 
 func (x *ProgressReport) Reset() {
 	*x = ProgressReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +470,7 @@ func (x *ProgressReport) String() string {
 func (*ProgressReport) ProtoMessage() {}
 
 func (x *ProgressReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +483,7 @@ func (x *ProgressReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressReport.ProtoReflect.Descriptor instead.
 func (*ProgressReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ProgressReport) GetInstance() *Instance {
@@ -457,7 +519,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +531,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +544,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Receipt) GetCell() string {
@@ -518,7 +580,7 @@ type CheckpointReport struct {
 
 func (x *CheckpointReport) Reset() {
 	*x = CheckpointReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *CheckpointReport) String() string {
 func (*CheckpointReport) ProtoMessage() {}
 
 func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +605,7 @@ func (x *CheckpointReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointReport.ProtoReflect.Descriptor instead.
 func (*CheckpointReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckpointReport) GetInstance() *Instance {
@@ -594,14 +656,16 @@ type ExitReport struct {
 	Result   *Checkpoint `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
 	Receipts []*Receipt  `protobuf:"bytes,7,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// The instance vanished through no fault of the job, so no attempt is counted.
-	Interrupted   bool `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interrupted bool `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
+	// Why the cell may have caused a failure. The planner may then restart the job elsewhere without counting an attempt.
+	SuspectedCellFault string `protobuf:"bytes,40,opt,name=suspected_cell_fault,json=suspectedCellFault,proto3" json:"suspected_cell_fault,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExitReport) Reset() {
 	*x = ExitReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +677,7 @@ func (x *ExitReport) String() string {
 func (*ExitReport) ProtoMessage() {}
 
 func (x *ExitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +690,7 @@ func (x *ExitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExitReport.ProtoReflect.Descriptor instead.
 func (*ExitReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExitReport) GetInstance() *Instance {
@@ -685,6 +749,13 @@ func (x *ExitReport) GetInterrupted() bool {
 	return false
 }
 
+func (x *ExitReport) GetSuspectedCellFault() string {
+	if x != nil {
+		return x.SuspectedCellFault
+	}
+	return ""
+}
+
 // MoveFailureReport asks to abort a move attempt.
 type MoveFailureReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -698,7 +769,7 @@ type MoveFailureReport struct {
 
 func (x *MoveFailureReport) Reset() {
 	*x = MoveFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +781,7 @@ func (x *MoveFailureReport) String() string {
 func (*MoveFailureReport) ProtoMessage() {}
 
 func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +794,7 @@ func (x *MoveFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveFailureReport.ProtoReflect.Descriptor instead.
 func (*MoveFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveFailureReport) GetInstance() *Instance {
@@ -762,7 +833,7 @@ type CopyReport struct {
 
 func (x *CopyReport) Reset() {
 	*x = CopyReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +845,7 @@ func (x *CopyReport) String() string {
 func (*CopyReport) ProtoMessage() {}
 
 func (x *CopyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +858,7 @@ func (x *CopyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReport.ProtoReflect.Descriptor instead.
 func (*CopyReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CopyReport) GetObjectId() uint64 {
@@ -838,7 +909,7 @@ type ReplicaFailureReport struct {
 
 func (x *ReplicaFailureReport) Reset() {
 	*x = ReplicaFailureReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +921,7 @@ func (x *ReplicaFailureReport) String() string {
 func (*ReplicaFailureReport) ProtoMessage() {}
 
 func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +934,7 @@ func (x *ReplicaFailureReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFailureReport.ProtoReflect.Descriptor instead.
 func (*ReplicaFailureReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaFailureReport) GetObjectId() uint64 {
@@ -892,7 +963,7 @@ type InventoryReport struct {
 
 func (x *InventoryReport) Reset() {
 	*x = InventoryReport{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +975,7 @@ func (x *InventoryReport) String() string {
 func (*InventoryReport) ProtoMessage() {}
 
 func (x *InventoryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +988,7 @@ func (x *InventoryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryReport.ProtoReflect.Descriptor instead.
 func (*InventoryReport) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InventoryReport) GetVersions() []*StoredVersion {
@@ -949,7 +1020,7 @@ type StoredVersion struct {
 
 func (x *StoredVersion) Reset() {
 	*x = StoredVersion{}
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1032,7 @@ func (x *StoredVersion) String() string {
 func (*StoredVersion) ProtoMessage() {}
 
 func (x *StoredVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_report_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_report_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1045,7 @@ func (x *StoredVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
 func (*StoredVersion) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_report_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StoredVersion) GetObjectId() uint64 {
@@ -1017,7 +1088,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\bretained\x18\x04 \x03(\v2\x16.umbra.ledger.InstanceR\bretained\"9\n" +
 	"\bInstance\x12\x17\n" +
 	"\atask_id\x18\x01 \x01(\x04R\x06taskId\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x8c\x04\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xbc\x04\n" +
 	"\x06Report\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12:\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1c.umbra.ledger.ProgressReportH\x00R\bprogress\x12@\n" +
@@ -1029,8 +1100,12 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04copy\x18\x06 \x01(\v2\x18.umbra.ledger.CopyReportH\x00R\x04copy\x12M\n" +
 	"\x0freplica_failure\x18\a \x01(\v2\".umbra.ledger.ReplicaFailureReportH\x00R\x0ereplicaFailure\x12=\n" +
 	"\tinventory\x18\b \x01(\v2\x1d.umbra.ledger.InventoryReportH\x00R\tinventory\x124\n" +
-	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensorB\x06\n" +
+	"\x06sensor\x18\t \x01(\v2\x1a.umbra.ledger.SensorReportH\x00R\x06sensor\x12.\n" +
+	"\x04disk\x18( \x01(\v2\x18.umbra.ledger.DiskReportH\x00R\x04diskB\x06\n" +
 	"\x04kind\"\"\n" +
+	"\n" +
+	"DiskReport\x12\x14\n" +
+	"\x05fault\x18\x01 \x01(\tR\x05fault\"\"\n" +
 	"\fSensorReport\x12\x12\n" +
 	"\x04lost\x18\x01 \x01(\bR\x04lost\"u\n" +
 	"\x0eProgressReport\x122\n" +
@@ -1047,7 +1122,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"checkpoint\x121\n" +
 	"\breceipts\x18\x03 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12!\n" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
-	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\"\xb8\x02\n" +
+	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\"\xea\x02\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -1057,7 +1132,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\texited_at\x18\x05 \x01(\x03R\bexitedAt\x120\n" +
 	"\x06result\x18\x06 \x01(\v2\x18.umbra.ledger.CheckpointR\x06result\x121\n" +
 	"\breceipts\x18\a \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12 \n" +
-	"\vinterrupted\x18\b \x01(\bR\vinterrupted\"\x8b\x01\n" +
+	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x120\n" +
+	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\"\x8b\x01\n" +
 	"\x11MoveFailureReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\x12\x1f\n" +
@@ -1098,50 +1174,52 @@ func file_ledger_ledgerpb_report_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_report_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ledger_ledgerpb_report_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Registration)(nil),         // 0: umbra.ledger.Registration
 	(*Instance)(nil),             // 1: umbra.ledger.Instance
 	(*Report)(nil),               // 2: umbra.ledger.Report
-	(*SensorReport)(nil),         // 3: umbra.ledger.SensorReport
-	(*ProgressReport)(nil),       // 4: umbra.ledger.ProgressReport
-	(*Receipt)(nil),              // 5: umbra.ledger.Receipt
-	(*CheckpointReport)(nil),     // 6: umbra.ledger.CheckpointReport
-	(*ExitReport)(nil),           // 7: umbra.ledger.ExitReport
-	(*MoveFailureReport)(nil),    // 8: umbra.ledger.MoveFailureReport
-	(*CopyReport)(nil),           // 9: umbra.ledger.CopyReport
-	(*ReplicaFailureReport)(nil), // 10: umbra.ledger.ReplicaFailureReport
-	(*InventoryReport)(nil),      // 11: umbra.ledger.InventoryReport
-	(*StoredVersion)(nil),        // 12: umbra.ledger.StoredVersion
-	(*Agent)(nil),                // 13: umbra.ledger.Agent
-	(*Checkpoint)(nil),           // 14: umbra.ledger.Checkpoint
+	(*DiskReport)(nil),           // 3: umbra.ledger.DiskReport
+	(*SensorReport)(nil),         // 4: umbra.ledger.SensorReport
+	(*ProgressReport)(nil),       // 5: umbra.ledger.ProgressReport
+	(*Receipt)(nil),              // 6: umbra.ledger.Receipt
+	(*CheckpointReport)(nil),     // 7: umbra.ledger.CheckpointReport
+	(*ExitReport)(nil),           // 8: umbra.ledger.ExitReport
+	(*MoveFailureReport)(nil),    // 9: umbra.ledger.MoveFailureReport
+	(*CopyReport)(nil),           // 10: umbra.ledger.CopyReport
+	(*ReplicaFailureReport)(nil), // 11: umbra.ledger.ReplicaFailureReport
+	(*InventoryReport)(nil),      // 12: umbra.ledger.InventoryReport
+	(*StoredVersion)(nil),        // 13: umbra.ledger.StoredVersion
+	(*Agent)(nil),                // 14: umbra.ledger.Agent
+	(*Checkpoint)(nil),           // 15: umbra.ledger.Checkpoint
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
-	13, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
+	14, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
 	1,  // 1: umbra.ledger.Registration.retained:type_name -> umbra.ledger.Instance
-	4,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
-	6,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
-	7,  // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
-	8,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
-	9,  // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
-	10, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
-	11, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
-	3,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
-	1,  // 10: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
-	1,  // 11: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
-	14, // 12: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
-	5,  // 13: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 14: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	14, // 15: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	5,  // 16: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 17: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	12, // 18: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	14, // 19: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	5,  // 2: umbra.ledger.Report.progress:type_name -> umbra.ledger.ProgressReport
+	7,  // 3: umbra.ledger.Report.checkpoint:type_name -> umbra.ledger.CheckpointReport
+	8,  // 4: umbra.ledger.Report.exit:type_name -> umbra.ledger.ExitReport
+	9,  // 5: umbra.ledger.Report.move_failure:type_name -> umbra.ledger.MoveFailureReport
+	10, // 6: umbra.ledger.Report.copy:type_name -> umbra.ledger.CopyReport
+	11, // 7: umbra.ledger.Report.replica_failure:type_name -> umbra.ledger.ReplicaFailureReport
+	12, // 8: umbra.ledger.Report.inventory:type_name -> umbra.ledger.InventoryReport
+	4,  // 9: umbra.ledger.Report.sensor:type_name -> umbra.ledger.SensorReport
+	3,  // 10: umbra.ledger.Report.disk:type_name -> umbra.ledger.DiskReport
+	1,  // 11: umbra.ledger.ProgressReport.instance:type_name -> umbra.ledger.Instance
+	1,  // 12: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
+	15, // 13: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
+	6,  // 14: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 15: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	15, // 16: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	6,  // 17: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	1,  // 18: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	13, // 19: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	15, // 20: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }
@@ -1159,6 +1237,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 		(*Report_ReplicaFailure)(nil),
 		(*Report_Inventory)(nil),
 		(*Report_Sensor)(nil),
+		(*Report_Disk)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1166,7 +1245,7 @@ func file_ledger_ledgerpb_report_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_report_proto_rawDesc), len(file_ledger_ledgerpb_report_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
