@@ -53,7 +53,7 @@ func (r *RemoteTree) Close() { r.stream.close() }
 // ListFiles returns the tree's regular files.
 func (r *RemoteTree) ListFiles() ([]FileInfo, error) {
 	var files []FileInfo
-	err := r.sendQuery(&pb.Query{}, func(payload []byte) error {
+	_, err := r.sendQuery(&pb.Query{}, func(payload []byte) error {
 		list := &pb.FileList{}
 		if proto.Unmarshal(payload, list) != nil {
 			return r.stream.newProtocolError("a malformed file list")
@@ -69,15 +69,15 @@ func (r *RemoteTree) ListFiles() ([]FileInfo, error) {
 // ReadFile passes a file's content, from offset to its end, to consume. Each
 // slice is valid only during the call. An error from consume closes the tree.
 func (r *RemoteTree) ReadFile(path string, offset int64, consume func(data []byte) error) error {
-	return r.sendQuery(&pb.Query{Path: []byte(path), Offset: offset}, consume)
+	_, err := r.sendQuery(&pb.Query{Path: []byte(path), Offset: offset}, consume)
+	return err
 }
 
-func (r *RemoteTree) sendQuery(query *pb.Query, consume func([]byte) error) error {
+func (r *RemoteTree) sendQuery(query *pb.Query, consume func([]byte) error) (*pb.Reply, error) {
 	if err := r.stream.writeMessage(frameQuery, query); err != nil {
-		return err
+		return nil, err
 	}
-	_, err := r.stream.readReply(consume)
-	return err
+	return r.stream.readReply(consume)
 }
 
 // readReply passes data frames to consume until the reply arrives.
@@ -148,12 +148,17 @@ func (t transfer) acceptReader(s *stream, operation pb.Operation) error {
 	}()
 	output := bufio.NewWriterSize(pacedWriter{t, s}, readerFrameBytes)
 	for query := range queries {
-		if len(query.Path) == 0 {
+		reply := &pb.Reply{}
+		switch {
+		case len(query.Path) == 0:
 			err = writeFileList(pacedWriter{t, s}, tree)
-		} else {
-			err = errors.Join(tree.readFile(s.ctx, string(query.Path), query.Offset, output), output.Flush())
+		case query.IncludeSha256:
+			reply.Sha256, err = readAndHashFile(s, tree, query, output)
+		default:
+			err = tree.readFile(s.ctx, string(query.Path), query.Offset, output)
 		}
-		if err := s.writeMessage(frameReply, &pb.Reply{Failure: encodeFailure(err)}); err != nil {
+		reply.Failure = encodeFailure(errors.Join(err, output.Flush()))
+		if err := s.writeMessage(frameReply, reply); err != nil {
 			return err
 		}
 	}

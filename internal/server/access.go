@@ -69,9 +69,10 @@ var allowedRoles = map[string]roleSet{
 	"/umbra.backup.SnapshotService/":    roleServer,
 	"/umbra.server.ControlService/":     roleServer,
 
-	"/grpc.health.v1.Health/":                    everyone,
-	"/grpc.reflection.v1.ServerReflection/":      everyone,
-	"/grpc.reflection.v1alpha.ServerReflection/": everyone,
+	"/umbra.v1.ClusterService/ListRevokedServers": everyone,
+	"/grpc.health.v1.Health/":                     everyone,
+	"/grpc.reflection.v1.ServerReflection/":       everyone,
+	"/grpc.reflection.v1alpha.ServerReflection/":  everyone,
 }
 
 var (

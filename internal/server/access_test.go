@@ -142,7 +142,8 @@ func TestEveryMethodRefusesEveryOtherRole(t *testing.T) {
 		for service, info := range c.nodes["s0"].server.gateway.GetServiceInfo() {
 			for _, method := range info.Methods {
 				path := "/" + service + "/" + method.Name
-				isAllowed := strings.HasPrefix(service, "grpc.") || slices.Contains(names, method.Name) || slices.Contains(names, service[strings.LastIndexByte(service, '.')+1:])
+				isPublic := strings.HasPrefix(service, "grpc.") || method.Name == "ListRevokedServers"
+				isAllowed := isPublic || slices.Contains(names, method.Name) || slices.Contains(names, service[strings.LastIndexByte(service, '.')+1:])
 				result := caller.callGRPC(t.Context(), path)
 				if isRefused := result.Code() == expectedCode && strings.Contains(result.Message(), expectedText); isAllowed == isRefused || isAllowed && result.Code() == codes.Unauthenticated {
 					t.Errorf("%s calling %s over gRPC: status = %v, expected allowed=%t", role, path, result, isAllowed)

@@ -240,12 +240,23 @@ func (s *Server) releaseShares(ctx context.Context, tenant string, shardCount ui
 	})
 }
 
-// changeQuota stores total, and divides it. The caller holds policyMutex.
-func (s *Server) changeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, total *ledgerpb.Quota) error {
-	if err := s.updateSetting(ctx, audit, formatQuotaKey(total.Tenant), func([]byte) ([]byte, error) { return proto.Marshal(total) }); err != nil {
+// changeQuota replaces the tenant's total with the result of edit, and divides it. The caller holds policyMutex.
+func (s *Server) changeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, tenant string, edit func(*ledgerpb.Quota) (*ledgerpb.Quota, error)) error {
+	err := s.updateSetting(ctx, audit, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+		stored := &ledgerpb.Quota{Tenant: tenant}
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(value, stored); err != nil {
+			return nil, err
+		}
+		total, err := edit(stored)
+		if err != nil {
+			return nil, err
+		}
+		return proto.Marshal(total)
+	})
+	if err != nil {
 		return err
 	}
-	_, err := s.rebalanceQuota(ctx, total.Tenant, s.loadView().shardCount)
+	_, err = s.rebalanceQuota(ctx, tenant, s.loadView().shardCount)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/hex"
 	"slices"
 	"strings"
 
@@ -116,14 +117,25 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 		if checker.Err() != nil {
 			return checker.Err()
 		}
-		err := tree.ReadFile(outputPrefix+requested.Name, offset, func(data []byte) error {
-			piece := &umbrav1.ReadOutputsResponse{Name: requested.Name, Offset: offset, Data: bytes.Clone(data)}
-			offset += int64(len(data))
-			return stream.Send(piece)
-		})
-		if err != nil {
+		if err := sendOutput(stream, tree, requested.Name, offset, request.IncludeSha256); err != nil {
 			return convertCellError(ctx, err)
 		}
 	}
 	return nil
+}
+
+func sendOutput(stream umbrav1.OutputService_ReadOutputsServer, tree *checkpoint.RemoteTree, name string, offset int64, includesSHA256 bool) error {
+	sendPiece := func(data []byte) error {
+		piece := &umbrav1.ReadOutputsResponse{Name: name, Offset: offset, Data: bytes.Clone(data)}
+		offset += int64(len(data))
+		return stream.Send(piece)
+	}
+	if !includesSHA256 {
+		return tree.ReadFile(outputPrefix+name, offset, sendPiece)
+	}
+	digest, err := tree.ReadFileAndSHA256(outputPrefix+name, offset, sendPiece)
+	if err != nil {
+		return err
+	}
+	return stream.Send(&umbrav1.ReadOutputsResponse{Name: name, Offset: offset, Sha256: hex.EncodeToString(digest)})
 }

@@ -64,25 +64,40 @@ func (s *Server) readPolicy(ctx context.Context, shard uint32) (*ledgerpb.Policy
 }
 
 func (s *Server) requestPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+	return callPolicyLeader(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*ledgerpb.Policy, error) {
+		return control.ChangePolicy(ctx, request)
+	})
+}
+
+func callPolicyLeader[Response any](ctx context.Context, s *Server, call func(context.Context, serverpb.ControlServiceClient) (*Response, error)) (*Response, error) {
 	leader, err := s.findLeader(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	return callServer(s, leader, func(control serverpb.ControlServiceClient) (*ledgerpb.Policy, error) {
-		return callShard(ctx, 0, func(ctx context.Context) (*ledgerpb.Policy, error) { return control.ChangePolicy(ctx, request) })
+	return callServer(s, leader, func(control serverpb.ControlServiceClient) (*Response, error) {
+		return callShard(ctx, 0, func(ctx context.Context) (*Response, error) { return call(ctx, control) })
 	})
 }
 
-func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.ChangePolicyRequest) (policy *ledgerpb.Policy, err error) {
+	err = s.runPolicyChange(func() error {
+		policy, err = s.applyPolicyChange(ctx, request)
+		return err
+	})
+	return policy, err
+}
+
+// runPolicyChange calls change under policyMutex until it meets no conflict. It fails unless this server leads shard 0.
+func (s *Server) runPolicyChange(change func() error) error {
 	s.policyMutex.Lock()
 	defer s.policyMutex.Unlock()
 	if s.listLedGroups()[0] == nil {
-		return nil, status.Errorf(codes.Unavailable, "server %s does not lead shard 0", s.name)
+		return status.Errorf(codes.Unavailable, "server %s does not lead shard 0", s.name)
 	}
 	for {
 		// A conflict comes from a deposed leader's write, or from a write that a failover repeated.
-		if policy, err := s.applyPolicyChange(ctx, request); status.Code(err) != codes.Aborted {
-			return policy, err
+		if err := change(); status.Code(err) != codes.Aborted {
+			return err
 		}
 	}
 }
@@ -91,7 +106,9 @@ func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.Cha
 func (s *Server) applyPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
 	switch {
 	case request.Quota != nil:
-		return &ledgerpb.Policy{}, s.changeQuota(ctx, request.Audit, request.Quota)
+		return &ledgerpb.Policy{}, s.changeQuota(ctx, request.Audit, request.Quota.Tenant, func(*ledgerpb.Quota) (*ledgerpb.Quota, error) {
+			return request.Quota, nil
+		})
 	case request.Policy != nil:
 		policy, err := s.updatePolicy(ctx, 0, request.Audit, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
 			return convert.MergePolicy(stored, request.Policy)

@@ -1694,6 +1694,87 @@ func (*RevokeNodeResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
+type ListRevokedServersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRevokedServersRequest) Reset() {
+	*x = ListRevokedServersRequest{}
+	mi := &file_umbra_v1_cluster_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedServersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedServersRequest) ProtoMessage() {}
+
+func (x *ListRevokedServersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_cluster_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedServersRequest.ProtoReflect.Descriptor instead.
+func (*ListRevokedServersRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{29}
+}
+
+type ListRevokedServersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By the common name of a certificate's subject, the lowest serialNumber of that subject that is valid.
+	MinGenerations map[string]uint64 `protobuf:"bytes,1,rep,name=min_generations,json=minGenerations,proto3" json:"min_generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListRevokedServersResponse) Reset() {
+	*x = ListRevokedServersResponse{}
+	mi := &file_umbra_v1_cluster_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRevokedServersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRevokedServersResponse) ProtoMessage() {}
+
+func (x *ListRevokedServersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_cluster_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRevokedServersResponse.ProtoReflect.Descriptor instead.
+func (*ListRevokedServersResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_cluster_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListRevokedServersResponse) GetMinGenerations() map[string]uint64 {
+	if x != nil {
+		return x.MinGenerations
+	}
+	return nil
+}
+
 var File_umbra_v1_cluster_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_cluster_proto_rawDesc = "" +
@@ -1794,7 +1875,13 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\x0e2\x12.umbra.v1.NodeRoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x14\n" +
-	"\x12RevokeNodeResponse*h\n" +
+	"\x12RevokeNodeResponse\"\x1b\n" +
+	"\x19ListRevokedServersRequest\"\xc2\x01\n" +
+	"\x1aListRevokedServersResponse\x12a\n" +
+	"\x0fmin_generations\x18\x01 \x03(\v28.umbra.v1.ListRevokedServersResponse.MinGenerationsEntryR\x0eminGenerations\x1aA\n" +
+	"\x13MinGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01*h\n" +
 	"\bNodeRole\x12\x19\n" +
 	"\x15NODE_ROLE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10NODE_ROLE_SERVER\x10\x01\x12\x13\n" +
@@ -1804,7 +1891,7 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x19ROTATION_STEP_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13ROTATION_STEP_TRUST\x10\x01\x12\x16\n" +
 	"\x12ROTATION_STEP_SIGN\x10\x02\x12\x18\n" +
-	"\x14ROTATION_STEP_FINISH\x10\x032\xa8\b\n" +
+	"\x14ROTATION_STEP_FINISH\x10\x032\x89\t\n" +
 	"\x0eClusterService\x12G\n" +
 	"\n" +
 	"GetCluster\x12\x1b.umbra.v1.GetClusterRequest\x1a\x1c.umbra.v1.GetClusterResponse\x12M\n" +
@@ -1820,7 +1907,8 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\x0eRetirePlatform\x12\x1f.umbra.v1.RetirePlatformRequest\x1a .umbra.v1.RetirePlatformResponse\x12V\n" +
 	"\x0fRotateAuthority\x12 .umbra.v1.RotateAuthorityRequest\x1a!.umbra.v1.RotateAuthorityResponse\x12G\n" +
 	"\n" +
-	"RevokeNode\x12\x1b.umbra.v1.RevokeNodeRequest\x1a\x1c.umbra.v1.RevokeNodeResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"RevokeNode\x12\x1b.umbra.v1.RevokeNodeRequest\x1a\x1c.umbra.v1.RevokeNodeResponse\x12_\n" +
+	"\x12ListRevokedServers\x12#.umbra.v1.ListRevokedServersRequest\x1a$.umbra.v1.ListRevokedServersResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_cluster_proto_rawDescOnce sync.Once
@@ -1835,7 +1923,7 @@ func file_umbra_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_umbra_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_umbra_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_umbra_v1_cluster_proto_goTypes = []any{
 	(NodeRole)(0),                      // 0: umbra.v1.NodeRole
 	(RotationStep)(0),                  // 1: umbra.v1.RotationStep
@@ -1868,52 +1956,58 @@ var file_umbra_v1_cluster_proto_goTypes = []any{
 	(*RotateAuthorityResponse)(nil),    // 28: umbra.v1.RotateAuthorityResponse
 	(*RevokeNodeRequest)(nil),          // 29: umbra.v1.RevokeNodeRequest
 	(*RevokeNodeResponse)(nil),         // 30: umbra.v1.RevokeNodeResponse
-	(*timestamppb.Timestamp)(nil),      // 31: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),        // 32: google.protobuf.Duration
+	(*ListRevokedServersRequest)(nil),  // 31: umbra.v1.ListRevokedServersRequest
+	(*ListRevokedServersResponse)(nil), // 32: umbra.v1.ListRevokedServersResponse
+	nil,                                // 33: umbra.v1.ListRevokedServersResponse.MinGenerationsEntry
+	(*timestamppb.Timestamp)(nil),      // 34: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),        // 35: google.protobuf.Duration
 }
 var file_umbra_v1_cluster_proto_depIdxs = []int32{
 	4,  // 0: umbra.v1.GetClusterResponse.servers:type_name -> umbra.v1.ServerStatus
 	5,  // 1: umbra.v1.GetClusterResponse.shards:type_name -> umbra.v1.ShardStatus
 	1,  // 2: umbra.v1.GetClusterResponse.rotation:type_name -> umbra.v1.RotationStep
-	31, // 3: umbra.v1.ServerStatus.certificate_expires_at:type_name -> google.protobuf.Timestamp
-	31, // 4: umbra.v1.ServerStatus.started_at:type_name -> google.protobuf.Timestamp
+	34, // 3: umbra.v1.ServerStatus.certificate_expires_at:type_name -> google.protobuf.Timestamp
+	34, // 4: umbra.v1.ServerStatus.started_at:type_name -> google.protobuf.Timestamp
 	6,  // 5: umbra.v1.ShardStatus.replicas:type_name -> umbra.v1.ReplicaStatus
 	0,  // 6: umbra.v1.CreateJoinTokenRequest.role:type_name -> umbra.v1.NodeRole
-	32, // 7: umbra.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
-	31, // 8: umbra.v1.CreateJoinTokenResponse.expires_at:type_name -> google.protobuf.Timestamp
+	35, // 7: umbra.v1.CreateJoinTokenRequest.lifetime:type_name -> google.protobuf.Duration
+	34, // 8: umbra.v1.CreateJoinTokenResponse.expires_at:type_name -> google.protobuf.Timestamp
 	1,  // 9: umbra.v1.RotateAuthorityRequest.step:type_name -> umbra.v1.RotationStep
 	0,  // 10: umbra.v1.RevokeNodeRequest.role:type_name -> umbra.v1.NodeRole
-	2,  // 11: umbra.v1.ClusterService.GetCluster:input_type -> umbra.v1.GetClusterRequest
-	7,  // 12: umbra.v1.ClusterService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
-	9,  // 13: umbra.v1.ClusterService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
-	11, // 14: umbra.v1.ClusterService.CreateJoinToken:input_type -> umbra.v1.CreateJoinTokenRequest
-	13, // 15: umbra.v1.ClusterService.RemoveServer:input_type -> umbra.v1.RemoveServerRequest
-	15, // 16: umbra.v1.ClusterService.SetReplicas:input_type -> umbra.v1.SetReplicasRequest
-	17, // 17: umbra.v1.ClusterService.AddShard:input_type -> umbra.v1.AddShardRequest
-	19, // 18: umbra.v1.ClusterService.RebalanceSlots:input_type -> umbra.v1.RebalanceSlotsRequest
-	21, // 19: umbra.v1.ClusterService.AddPlatform:input_type -> umbra.v1.AddPlatformRequest
-	23, // 20: umbra.v1.ClusterService.DrainPlatform:input_type -> umbra.v1.DrainPlatformRequest
-	25, // 21: umbra.v1.ClusterService.RetirePlatform:input_type -> umbra.v1.RetirePlatformRequest
-	27, // 22: umbra.v1.ClusterService.RotateAuthority:input_type -> umbra.v1.RotateAuthorityRequest
-	29, // 23: umbra.v1.ClusterService.RevokeNode:input_type -> umbra.v1.RevokeNodeRequest
-	3,  // 24: umbra.v1.ClusterService.GetCluster:output_type -> umbra.v1.GetClusterResponse
-	8,  // 25: umbra.v1.ClusterService.CheckRestart:output_type -> umbra.v1.CheckRestartResponse
-	10, // 26: umbra.v1.ClusterService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
-	12, // 27: umbra.v1.ClusterService.CreateJoinToken:output_type -> umbra.v1.CreateJoinTokenResponse
-	14, // 28: umbra.v1.ClusterService.RemoveServer:output_type -> umbra.v1.RemoveServerResponse
-	16, // 29: umbra.v1.ClusterService.SetReplicas:output_type -> umbra.v1.SetReplicasResponse
-	18, // 30: umbra.v1.ClusterService.AddShard:output_type -> umbra.v1.AddShardResponse
-	20, // 31: umbra.v1.ClusterService.RebalanceSlots:output_type -> umbra.v1.RebalanceSlotsResponse
-	22, // 32: umbra.v1.ClusterService.AddPlatform:output_type -> umbra.v1.AddPlatformResponse
-	24, // 33: umbra.v1.ClusterService.DrainPlatform:output_type -> umbra.v1.DrainPlatformResponse
-	26, // 34: umbra.v1.ClusterService.RetirePlatform:output_type -> umbra.v1.RetirePlatformResponse
-	28, // 35: umbra.v1.ClusterService.RotateAuthority:output_type -> umbra.v1.RotateAuthorityResponse
-	30, // 36: umbra.v1.ClusterService.RevokeNode:output_type -> umbra.v1.RevokeNodeResponse
-	24, // [24:37] is the sub-list for method output_type
-	11, // [11:24] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	33, // 11: umbra.v1.ListRevokedServersResponse.min_generations:type_name -> umbra.v1.ListRevokedServersResponse.MinGenerationsEntry
+	2,  // 12: umbra.v1.ClusterService.GetCluster:input_type -> umbra.v1.GetClusterRequest
+	7,  // 13: umbra.v1.ClusterService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
+	9,  // 14: umbra.v1.ClusterService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
+	11, // 15: umbra.v1.ClusterService.CreateJoinToken:input_type -> umbra.v1.CreateJoinTokenRequest
+	13, // 16: umbra.v1.ClusterService.RemoveServer:input_type -> umbra.v1.RemoveServerRequest
+	15, // 17: umbra.v1.ClusterService.SetReplicas:input_type -> umbra.v1.SetReplicasRequest
+	17, // 18: umbra.v1.ClusterService.AddShard:input_type -> umbra.v1.AddShardRequest
+	19, // 19: umbra.v1.ClusterService.RebalanceSlots:input_type -> umbra.v1.RebalanceSlotsRequest
+	21, // 20: umbra.v1.ClusterService.AddPlatform:input_type -> umbra.v1.AddPlatformRequest
+	23, // 21: umbra.v1.ClusterService.DrainPlatform:input_type -> umbra.v1.DrainPlatformRequest
+	25, // 22: umbra.v1.ClusterService.RetirePlatform:input_type -> umbra.v1.RetirePlatformRequest
+	27, // 23: umbra.v1.ClusterService.RotateAuthority:input_type -> umbra.v1.RotateAuthorityRequest
+	29, // 24: umbra.v1.ClusterService.RevokeNode:input_type -> umbra.v1.RevokeNodeRequest
+	31, // 25: umbra.v1.ClusterService.ListRevokedServers:input_type -> umbra.v1.ListRevokedServersRequest
+	3,  // 26: umbra.v1.ClusterService.GetCluster:output_type -> umbra.v1.GetClusterResponse
+	8,  // 27: umbra.v1.ClusterService.CheckRestart:output_type -> umbra.v1.CheckRestartResponse
+	10, // 28: umbra.v1.ClusterService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
+	12, // 29: umbra.v1.ClusterService.CreateJoinToken:output_type -> umbra.v1.CreateJoinTokenResponse
+	14, // 30: umbra.v1.ClusterService.RemoveServer:output_type -> umbra.v1.RemoveServerResponse
+	16, // 31: umbra.v1.ClusterService.SetReplicas:output_type -> umbra.v1.SetReplicasResponse
+	18, // 32: umbra.v1.ClusterService.AddShard:output_type -> umbra.v1.AddShardResponse
+	20, // 33: umbra.v1.ClusterService.RebalanceSlots:output_type -> umbra.v1.RebalanceSlotsResponse
+	22, // 34: umbra.v1.ClusterService.AddPlatform:output_type -> umbra.v1.AddPlatformResponse
+	24, // 35: umbra.v1.ClusterService.DrainPlatform:output_type -> umbra.v1.DrainPlatformResponse
+	26, // 36: umbra.v1.ClusterService.RetirePlatform:output_type -> umbra.v1.RetirePlatformResponse
+	28, // 37: umbra.v1.ClusterService.RotateAuthority:output_type -> umbra.v1.RotateAuthorityResponse
+	30, // 38: umbra.v1.ClusterService.RevokeNode:output_type -> umbra.v1.RevokeNodeResponse
+	32, // 39: umbra.v1.ClusterService.ListRevokedServers:output_type -> umbra.v1.ListRevokedServersResponse
+	26, // [26:40] is the sub-list for method output_type
+	12, // [12:26] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_cluster_proto_init() }
@@ -1928,7 +2022,7 @@ func file_umbra_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_cluster_proto_rawDesc), len(file_umbra_v1_cluster_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

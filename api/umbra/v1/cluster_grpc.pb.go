@@ -32,6 +32,7 @@ const (
 	ClusterService_RetirePlatform_FullMethodName     = "/umbra.v1.ClusterService/RetirePlatform"
 	ClusterService_RotateAuthority_FullMethodName    = "/umbra.v1.ClusterService/RotateAuthority"
 	ClusterService_RevokeNode_FullMethodName         = "/umbra.v1.ClusterService/RevokeNode"
+	ClusterService_ListRevokedServers_FullMethodName = "/umbra.v1.ClusterService/ListRevokedServers"
 )
 
 // ClusterServiceClient is the client API for ClusterService service.
@@ -68,6 +69,9 @@ type ClusterServiceClient interface {
 	RotateAuthority(ctx context.Context, in *RotateAuthorityRequest, opts ...grpc.CallOption) (*RotateAuthorityResponse, error)
 	// RevokeNode revokes the certificates issued so far to an agent or a hardware adapter.
 	RevokeNode(ctx context.Context, in *RevokeNodeRequest, opts ...grpc.CallOption) (*RevokeNodeResponse, error)
+	// ListRevokedServers tells a client to which servers it must not send its token.
+	// It needs no token itself, and works without a quorum.
+	ListRevokedServers(ctx context.Context, in *ListRevokedServersRequest, opts ...grpc.CallOption) (*ListRevokedServersResponse, error)
 }
 
 type clusterServiceClient struct {
@@ -208,6 +212,16 @@ func (c *clusterServiceClient) RevokeNode(ctx context.Context, in *RevokeNodeReq
 	return out, nil
 }
 
+func (c *clusterServiceClient) ListRevokedServers(ctx context.Context, in *ListRevokedServersRequest, opts ...grpc.CallOption) (*ListRevokedServersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRevokedServersResponse)
+	err := c.cc.Invoke(ctx, ClusterService_ListRevokedServers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServiceServer is the server API for ClusterService service.
 // All implementations must embed UnimplementedClusterServiceServer
 // for forward compatibility.
@@ -242,6 +256,9 @@ type ClusterServiceServer interface {
 	RotateAuthority(context.Context, *RotateAuthorityRequest) (*RotateAuthorityResponse, error)
 	// RevokeNode revokes the certificates issued so far to an agent or a hardware adapter.
 	RevokeNode(context.Context, *RevokeNodeRequest) (*RevokeNodeResponse, error)
+	// ListRevokedServers tells a client to which servers it must not send its token.
+	// It needs no token itself, and works without a quorum.
+	ListRevokedServers(context.Context, *ListRevokedServersRequest) (*ListRevokedServersResponse, error)
 	mustEmbedUnimplementedClusterServiceServer()
 }
 
@@ -290,6 +307,9 @@ func (UnimplementedClusterServiceServer) RotateAuthority(context.Context, *Rotat
 }
 func (UnimplementedClusterServiceServer) RevokeNode(context.Context, *RevokeNodeRequest) (*RevokeNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeNode not implemented")
+}
+func (UnimplementedClusterServiceServer) ListRevokedServers(context.Context, *ListRevokedServersRequest) (*ListRevokedServersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevokedServers not implemented")
 }
 func (UnimplementedClusterServiceServer) mustEmbedUnimplementedClusterServiceServer() {}
 func (UnimplementedClusterServiceServer) testEmbeddedByValue()                        {}
@@ -546,6 +566,24 @@ func _ClusterService_RevokeNode_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClusterService_ListRevokedServers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRevokedServersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServiceServer).ListRevokedServers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClusterService_ListRevokedServers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServiceServer).ListRevokedServers(ctx, req.(*ListRevokedServersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ClusterService_ServiceDesc is the grpc.ServiceDesc for ClusterService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -604,6 +642,10 @@ var ClusterService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeNode",
 			Handler:    _ClusterService_RevokeNode_Handler,
+		},
+		{
+			MethodName: "ListRevokedServers",
+			Handler:    _ClusterService_ListRevokedServers_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -224,7 +224,9 @@ type ReadOutputsRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Tenant    string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// At most 10,000.
-	Ranges        []*OutputRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Ranges []*OutputRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// End each range with a response that has the output's sha256.
+	IncludeSha256 bool `protobuf:"varint,4,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,13 @@ func (x *ReadOutputsRequest) GetRanges() []*OutputRange {
 	return nil
 }
 
+func (x *ReadOutputsRequest) GetIncludeSha256() bool {
+	if x != nil {
+		return x.IncludeSha256
+	}
+	return false
+}
+
 // OutputRange is an output from offset to its end.
 type OutputRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -333,12 +342,15 @@ func (x *OutputRange) GetOffset() int64 {
 	return 0
 }
 
-// ReadOutputsResponse is one piece of an output. An empty range has no piece.
+// ReadOutputsResponse is one piece of an output. With include_sha256, a piece may be empty,
+// which shows that the content before the range is still being hashed.
 type ReadOutputsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// The hexadecimal digest of the whole output, from offset 0. A response that has it has no data.
+	Sha256        string `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +404,13 @@ func (x *ReadOutputsResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ReadOutputsResponse) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
 }
 
 // LogPosition counts the bytes that the instance with this epoch has written to a stream.
@@ -611,19 +630,21 @@ const file_umbra_v1_output_proto_rawDesc = "" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"z\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xa1\x01\n" +
 	"\x12ReadOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x15.umbra.v1.OutputRangeR\x06ranges\"9\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x15.umbra.v1.OutputRangeR\x06ranges\x12%\n" +
+	"\x0einclude_sha256\x18\x04 \x01(\bR\rincludeSha256\"9\n" +
 	"\vOutputRange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"U\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\"m\n" +
 	"\x13ReadOutputsResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\";\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
+	"\x06sha256\x18\x04 \x01(\tR\x06sha256\";\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xe0\x01\n" +

@@ -9,6 +9,7 @@ package umbrav1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	fieldmaskpb "google.golang.org/protobuf/types/known/fieldmaskpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -603,11 +604,147 @@ func (*SetQuotaResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{8}
 }
 
+type UpdateQuotaRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Target:
+	//
+	//	*UpdateQuotaRequest_Tenant
+	//	*UpdateQuotaRequest_DefaultQuota
+	Target isUpdateQuotaRequest_Target `protobuf_oneof:"target"`
+	Quota  *Quota                      `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	// The fields of quota to store; at least one. A zero value restores the default.
+	UpdateMask    *fieldmaskpb.FieldMask `protobuf:"bytes,4,opt,name=update_mask,json=updateMask,proto3" json:"update_mask,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateQuotaRequest) Reset() {
+	*x = UpdateQuotaRequest{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateQuotaRequest) ProtoMessage() {}
+
+func (x *UpdateQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateQuotaRequest.ProtoReflect.Descriptor instead.
+func (*UpdateQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *UpdateQuotaRequest) GetTarget() isUpdateQuotaRequest_Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *UpdateQuotaRequest) GetTenant() string {
+	if x != nil {
+		if x, ok := x.Target.(*UpdateQuotaRequest_Tenant); ok {
+			return x.Tenant
+		}
+	}
+	return ""
+}
+
+func (x *UpdateQuotaRequest) GetDefaultQuota() bool {
+	if x != nil {
+		if x, ok := x.Target.(*UpdateQuotaRequest_DefaultQuota); ok {
+			return x.DefaultQuota
+		}
+	}
+	return false
+}
+
+func (x *UpdateQuotaRequest) GetQuota() *Quota {
+	if x != nil {
+		return x.Quota
+	}
+	return nil
+}
+
+func (x *UpdateQuotaRequest) GetUpdateMask() *fieldmaskpb.FieldMask {
+	if x != nil {
+		return x.UpdateMask
+	}
+	return nil
+}
+
+type isUpdateQuotaRequest_Target interface {
+	isUpdateQuotaRequest_Target()
+}
+
+type UpdateQuotaRequest_Tenant struct {
+	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3,oneof"`
+}
+
+type UpdateQuotaRequest_DefaultQuota struct {
+	// True selects Policy.default_quota.
+	DefaultQuota bool `protobuf:"varint,2,opt,name=default_quota,json=defaultQuota,proto3,oneof"`
+}
+
+func (*UpdateQuotaRequest_Tenant) isUpdateQuotaRequest_Target() {}
+
+func (*UpdateQuotaRequest_DefaultQuota) isUpdateQuotaRequest_Target() {}
+
+type UpdateQuotaResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateQuotaResponse) Reset() {
+	*x = UpdateQuotaResponse{}
+	mi := &file_umbra_v1_tenant_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateQuotaResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateQuotaResponse) ProtoMessage() {}
+
+func (x *UpdateQuotaResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_tenant_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateQuotaResponse.ProtoReflect.Descriptor instead.
+func (*UpdateQuotaResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_tenant_proto_rawDescGZIP(), []int{10}
+}
+
 var File_umbra_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\"\x82\x02\n" +
+	"\x15umbra/v1/tenant.proto\x12\bumbra.v1\x1a google/protobuf/field_mask.proto\"\x82\x02\n" +
 	"\x05Quota\x12.\n" +
 	"\x13running_power_watts\x18\x01 \x01(\x01R\x11runningPowerWatts\x12;\n" +
 	"\x1areserved_energy_watt_hours\x18\x02 \x01(\x01R\x17reservedEnergyWattHours\x120\n" +
@@ -655,11 +792,20 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
 	"\x05quota\x18\x02 \x01(\v2\x0f.umbra.v1.QuotaR\x05quota\"\x12\n" +
-	"\x10SetQuotaResponse2\xde\x01\n" +
+	"\x10SetQuotaResponse\"\xc3\x01\n" +
+	"\x12UpdateQuotaRequest\x12\x18\n" +
+	"\x06tenant\x18\x01 \x01(\tH\x00R\x06tenant\x12%\n" +
+	"\rdefault_quota\x18\x02 \x01(\bH\x00R\fdefaultQuota\x12%\n" +
+	"\x05quota\x18\x03 \x01(\v2\x0f.umbra.v1.QuotaR\x05quota\x12;\n" +
+	"\vupdate_mask\x18\x04 \x01(\v2\x1a.google.protobuf.FieldMaskR\n" +
+	"updateMaskB\b\n" +
+	"\x06target\"\x15\n" +
+	"\x13UpdateQuotaResponse2\xaa\x02\n" +
 	"\rTenantService\x12D\n" +
 	"\tGetTenant\x12\x1a.umbra.v1.GetTenantRequest\x1a\x1b.umbra.v1.GetTenantResponse\x12D\n" +
 	"\tListUsage\x12\x1a.umbra.v1.ListUsageRequest\x1a\x1b.umbra.v1.ListUsageResponse\x12A\n" +
-	"\bSetQuota\x12\x19.umbra.v1.SetQuotaRequest\x1a\x1a.umbra.v1.SetQuotaResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\bSetQuota\x12\x19.umbra.v1.SetQuotaRequest\x1a\x1a.umbra.v1.SetQuotaResponse\x12J\n" +
+	"\vUpdateQuota\x12\x1c.umbra.v1.UpdateQuotaRequest\x1a\x1d.umbra.v1.UpdateQuotaResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_tenant_proto_rawDescOnce sync.Once
@@ -673,36 +819,43 @@ func file_umbra_v1_tenant_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_tenant_proto_rawDescData
 }
 
-var file_umbra_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_umbra_v1_tenant_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_umbra_v1_tenant_proto_goTypes = []any{
-	(*Quota)(nil),             // 0: umbra.v1.Quota
-	(*Load)(nil),              // 1: umbra.v1.Load
-	(*Usage)(nil),             // 2: umbra.v1.Usage
-	(*GetTenantRequest)(nil),  // 3: umbra.v1.GetTenantRequest
-	(*GetTenantResponse)(nil), // 4: umbra.v1.GetTenantResponse
-	(*ListUsageRequest)(nil),  // 5: umbra.v1.ListUsageRequest
-	(*ListUsageResponse)(nil), // 6: umbra.v1.ListUsageResponse
-	(*SetQuotaRequest)(nil),   // 7: umbra.v1.SetQuotaRequest
-	(*SetQuotaResponse)(nil),  // 8: umbra.v1.SetQuotaResponse
+	(*Quota)(nil),                 // 0: umbra.v1.Quota
+	(*Load)(nil),                  // 1: umbra.v1.Load
+	(*Usage)(nil),                 // 2: umbra.v1.Usage
+	(*GetTenantRequest)(nil),      // 3: umbra.v1.GetTenantRequest
+	(*GetTenantResponse)(nil),     // 4: umbra.v1.GetTenantResponse
+	(*ListUsageRequest)(nil),      // 5: umbra.v1.ListUsageRequest
+	(*ListUsageResponse)(nil),     // 6: umbra.v1.ListUsageResponse
+	(*SetQuotaRequest)(nil),       // 7: umbra.v1.SetQuotaRequest
+	(*SetQuotaResponse)(nil),      // 8: umbra.v1.SetQuotaResponse
+	(*UpdateQuotaRequest)(nil),    // 9: umbra.v1.UpdateQuotaRequest
+	(*UpdateQuotaResponse)(nil),   // 10: umbra.v1.UpdateQuotaResponse
+	(*fieldmaskpb.FieldMask)(nil), // 11: google.protobuf.FieldMask
 }
 var file_umbra_v1_tenant_proto_depIdxs = []int32{
-	0, // 0: umbra.v1.GetTenantResponse.quota:type_name -> umbra.v1.Quota
-	1, // 1: umbra.v1.GetTenantResponse.load:type_name -> umbra.v1.Load
-	1, // 2: umbra.v1.GetTenantResponse.remaining:type_name -> umbra.v1.Load
-	2, // 3: umbra.v1.GetTenantResponse.usage:type_name -> umbra.v1.Usage
-	2, // 4: umbra.v1.ListUsageResponse.usage:type_name -> umbra.v1.Usage
-	0, // 5: umbra.v1.SetQuotaRequest.quota:type_name -> umbra.v1.Quota
-	3, // 6: umbra.v1.TenantService.GetTenant:input_type -> umbra.v1.GetTenantRequest
-	5, // 7: umbra.v1.TenantService.ListUsage:input_type -> umbra.v1.ListUsageRequest
-	7, // 8: umbra.v1.TenantService.SetQuota:input_type -> umbra.v1.SetQuotaRequest
-	4, // 9: umbra.v1.TenantService.GetTenant:output_type -> umbra.v1.GetTenantResponse
-	6, // 10: umbra.v1.TenantService.ListUsage:output_type -> umbra.v1.ListUsageResponse
-	8, // 11: umbra.v1.TenantService.SetQuota:output_type -> umbra.v1.SetQuotaResponse
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: umbra.v1.GetTenantResponse.quota:type_name -> umbra.v1.Quota
+	1,  // 1: umbra.v1.GetTenantResponse.load:type_name -> umbra.v1.Load
+	1,  // 2: umbra.v1.GetTenantResponse.remaining:type_name -> umbra.v1.Load
+	2,  // 3: umbra.v1.GetTenantResponse.usage:type_name -> umbra.v1.Usage
+	2,  // 4: umbra.v1.ListUsageResponse.usage:type_name -> umbra.v1.Usage
+	0,  // 5: umbra.v1.SetQuotaRequest.quota:type_name -> umbra.v1.Quota
+	0,  // 6: umbra.v1.UpdateQuotaRequest.quota:type_name -> umbra.v1.Quota
+	11, // 7: umbra.v1.UpdateQuotaRequest.update_mask:type_name -> google.protobuf.FieldMask
+	3,  // 8: umbra.v1.TenantService.GetTenant:input_type -> umbra.v1.GetTenantRequest
+	5,  // 9: umbra.v1.TenantService.ListUsage:input_type -> umbra.v1.ListUsageRequest
+	7,  // 10: umbra.v1.TenantService.SetQuota:input_type -> umbra.v1.SetQuotaRequest
+	9,  // 11: umbra.v1.TenantService.UpdateQuota:input_type -> umbra.v1.UpdateQuotaRequest
+	4,  // 12: umbra.v1.TenantService.GetTenant:output_type -> umbra.v1.GetTenantResponse
+	6,  // 13: umbra.v1.TenantService.ListUsage:output_type -> umbra.v1.ListUsageResponse
+	8,  // 14: umbra.v1.TenantService.SetQuota:output_type -> umbra.v1.SetQuotaResponse
+	10, // 15: umbra.v1.TenantService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_tenant_proto_init() }
@@ -711,13 +864,17 @@ func file_umbra_v1_tenant_proto_init() {
 		return
 	}
 	file_umbra_v1_tenant_proto_msgTypes[1].OneofWrappers = []any{}
+	file_umbra_v1_tenant_proto_msgTypes[9].OneofWrappers = []any{
+		(*UpdateQuotaRequest_Tenant)(nil),
+		(*UpdateQuotaRequest_DefaultQuota)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_tenant_proto_rawDesc), len(file_umbra_v1_tenant_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

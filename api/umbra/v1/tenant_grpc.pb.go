@@ -19,9 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TenantService_GetTenant_FullMethodName = "/umbra.v1.TenantService/GetTenant"
-	TenantService_ListUsage_FullMethodName = "/umbra.v1.TenantService/ListUsage"
-	TenantService_SetQuota_FullMethodName  = "/umbra.v1.TenantService/SetQuota"
+	TenantService_GetTenant_FullMethodName   = "/umbra.v1.TenantService/GetTenant"
+	TenantService_ListUsage_FullMethodName   = "/umbra.v1.TenantService/ListUsage"
+	TenantService_SetQuota_FullMethodName    = "/umbra.v1.TenantService/SetQuota"
+	TenantService_UpdateQuota_FullMethodName = "/umbra.v1.TenantService/UpdateQuota"
 )
 
 // TenantServiceClient is the client API for TenantService service.
@@ -36,6 +37,8 @@ type TenantServiceClient interface {
 	ListUsage(ctx context.Context, in *ListUsageRequest, opts ...grpc.CallOption) (*ListUsageResponse, error)
 	// SetQuota replaces a tenant's quota.
 	SetQuota(ctx context.Context, in *SetQuotaRequest, opts ...grpc.CallOption) (*SetQuotaResponse, error)
+	// UpdateQuota changes the named fields of a tenant's quota or of the default quota, and keeps the others.
+	UpdateQuota(ctx context.Context, in *UpdateQuotaRequest, opts ...grpc.CallOption) (*UpdateQuotaResponse, error)
 }
 
 type tenantServiceClient struct {
@@ -76,6 +79,16 @@ func (c *tenantServiceClient) SetQuota(ctx context.Context, in *SetQuotaRequest,
 	return out, nil
 }
 
+func (c *tenantServiceClient) UpdateQuota(ctx context.Context, in *UpdateQuotaRequest, opts ...grpc.CallOption) (*UpdateQuotaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateQuotaResponse)
+	err := c.cc.Invoke(ctx, TenantService_UpdateQuota_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TenantServiceServer is the server API for TenantService service.
 // All implementations must embed UnimplementedTenantServiceServer
 // for forward compatibility.
@@ -88,6 +101,8 @@ type TenantServiceServer interface {
 	ListUsage(context.Context, *ListUsageRequest) (*ListUsageResponse, error)
 	// SetQuota replaces a tenant's quota.
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
+	// UpdateQuota changes the named fields of a tenant's quota or of the default quota, and keeps the others.
+	UpdateQuota(context.Context, *UpdateQuotaRequest) (*UpdateQuotaResponse, error)
 	mustEmbedUnimplementedTenantServiceServer()
 }
 
@@ -106,6 +121,9 @@ func (UnimplementedTenantServiceServer) ListUsage(context.Context, *ListUsageReq
 }
 func (UnimplementedTenantServiceServer) SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetQuota not implemented")
+}
+func (UnimplementedTenantServiceServer) UpdateQuota(context.Context, *UpdateQuotaRequest) (*UpdateQuotaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateQuota not implemented")
 }
 func (UnimplementedTenantServiceServer) mustEmbedUnimplementedTenantServiceServer() {}
 func (UnimplementedTenantServiceServer) testEmbeddedByValue()                       {}
@@ -182,6 +200,24 @@ func _TenantService_SetQuota_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TenantService_UpdateQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateQuotaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TenantServiceServer).UpdateQuota(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TenantService_UpdateQuota_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TenantServiceServer).UpdateQuota(ctx, req.(*UpdateQuotaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TenantService_ServiceDesc is the grpc.ServiceDesc for TenantService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +236,10 @@ var TenantService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetQuota",
 			Handler:    _TenantService_SetQuota_Handler,
+		},
+		{
+			MethodName: "UpdateQuota",
+			Handler:    _TenantService_UpdateQuota_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -734,9 +734,11 @@ func (x *Offer) GetInlineChunks() [][]byte {
 // Query is one request of a reader: a listing if path is empty, else a file.
 // Data frames and a Reply answer it.
 type Query struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Path   []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Hash the whole file. Empty data frames show progress through the content before offset.
+	IncludeSha256 bool `protobuf:"varint,3,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -783,6 +785,13 @@ func (x *Query) GetOffset() int64 {
 		return x.Offset
 	}
 	return 0
+}
+
+func (x *Query) GetIncludeSha256() bool {
+	if x != nil {
+		return x.IncludeSha256
+	}
+	return false
 }
 
 // FileList is the payload of a listing's data frames.
@@ -837,8 +846,10 @@ type Reply struct {
 	// For an upload: the bytes staged so far.
 	StagedBytes int64 `protobuf:"varint,2,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
 	// For a complete upload: the version, and the receipts of the cell and its chain.
-	Tree          *TreeHeader `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
-	Receipts      []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Tree     *TreeHeader `protobuf:"bytes,3,opt,name=tree,proto3" json:"tree,omitempty"`
+	Receipts []*Receipt  `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// For a query with include_sha256. Release 0.1.0 omits it.
+	Sha256        []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -897,6 +908,13 @@ func (x *Reply) GetTree() *TreeHeader {
 func (x *Reply) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *Reply) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
 	}
 	return nil
 }
@@ -1186,17 +1204,19 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\vrecord_size\x18\x01 \x01(\x03R\n" +
 	"recordSize\x12#\n" +
 	"\rpiece_digests\x18\x02 \x01(\fR\fpieceDigests\x12#\n" +
-	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"3\n" +
+	"\rinline_chunks\x18\x03 \x03(\fR\finlineChunks\"Z\n" +
 	"\x05Query\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"9\n" +
+	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12%\n" +
+	"\x0einclude_sha256\x18\x03 \x01(\bR\rincludeSha256\"9\n" +
 	"\bFileList\x12-\n" +
-	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\"\xc8\x01\n" +
+	"\x05files\x18\x01 \x03(\v2\x17.umbra.checkpoint.EntryR\x05files\"\xe0\x01\n" +
 	"\x05Reply\x123\n" +
 	"\afailure\x18\x01 \x01(\v2\x19.umbra.checkpoint.FailureR\afailure\x12!\n" +
 	"\fstaged_bytes\x18\x02 \x01(\x03R\vstagedBytes\x120\n" +
 	"\x04tree\x18\x03 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x04tree\x125\n" +
-	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\"i\n" +
+	"\breceipts\x18\x04 \x03(\v2\x19.umbra.checkpoint.ReceiptR\breceipts\x12\x16\n" +
+	"\x06sha256\x18\x05 \x01(\fR\x06sha256\"i\n" +
 	"\x06Upload\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x16\n" +

@@ -442,11 +442,63 @@ func (x *ChangePolicyRequest) GetQuota() *ledgerpb.Quota {
 	return nil
 }
 
+type UpdateQuotaRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Audit         *ledgerpb.AuditRecord  `protobuf:"bytes,1,opt,name=audit,proto3" json:"audit,omitempty"`
+	Update        *v1.UpdateQuotaRequest `protobuf:"bytes,2,opt,name=update,proto3" json:"update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateQuotaRequest) Reset() {
+	*x = UpdateQuotaRequest{}
+	mi := &file_server_serverpb_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateQuotaRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateQuotaRequest) ProtoMessage() {}
+
+func (x *UpdateQuotaRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateQuotaRequest.ProtoReflect.Descriptor instead.
+func (*UpdateQuotaRequest) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *UpdateQuotaRequest) GetAudit() *ledgerpb.AuditRecord {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *UpdateQuotaRequest) GetUpdate() *v1.UpdateQuotaRequest {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
 var File_server_serverpb_control_proto protoreflect.FileDescriptor
 
 const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a%directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\"=\n" +
+	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a%directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
 	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xa5\x01\n" +
 	"\x11GetStatusResponse\x12.\n" +
@@ -469,7 +521,10 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"\x13ChangePolicyRequest\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\x06policy\x18\x02 \x01(\v2\x10.umbra.v1.PolicyR\x06policy\x12)\n" +
-	"\x05quota\x18\x03 \x01(\v2\x13.umbra.ledger.QuotaR\x05quota2\xfd\x03\n" +
+	"\x05quota\x18\x03 \x01(\v2\x13.umbra.ledger.QuotaR\x05quota\"{\n" +
+	"\x12UpdateQuotaRequest\x12/\n" +
+	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x124\n" +
+	"\x06update\x18\x02 \x01(\v2\x1c.umbra.v1.UpdateQuotaRequestR\x06update2\xcd\x04\n" +
 	"\x0eControlService\x12L\n" +
 	"\tGetStatus\x12\x1e.umbra.server.GetStatusRequest\x1a\x1f.umbra.server.GetStatusResponse\x12O\n" +
 	"\x11ExchangeDirectory\x12\x1c.umbra.server.DirectoryOffer\x1a\x1c.umbra.server.DirectoryOffer\x12O\n" +
@@ -477,7 +532,8 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"StageShard\x12\x1f.umbra.server.StageShardRequest\x1a .umbra.server.StageShardResponse\x12_\n" +
 	"\x12TransferLeadership\x12#.umbra.v1.TransferLeadershipRequest\x1a$.umbra.v1.TransferLeadershipResponse\x12Q\n" +
 	"\fCheckRestart\x12\x1d.umbra.v1.CheckRestartRequest\x1a\".umbra.server.CheckRestartResponse\x12G\n" +
-	"\fChangePolicy\x12!.umbra.server.ChangePolicyRequest\x1a\x14.umbra.ledger.PolicyB:Z8github.com/kobalt-orbital/umbra/internal/server/serverpbb\x06proto3"
+	"\fChangePolicy\x12!.umbra.server.ChangePolicyRequest\x1a\x14.umbra.ledger.Policy\x12N\n" +
+	"\vUpdateQuota\x12 .umbra.server.UpdateQuotaRequest\x1a\x1d.umbra.v1.UpdateQuotaResponseB:Z8github.com/kobalt-orbital/umbra/internal/server/serverpbb\x06proto3"
 
 var (
 	file_server_serverpb_control_proto_rawDescOnce sync.Once
@@ -491,7 +547,7 @@ func file_server_serverpb_control_proto_rawDescGZIP() []byte {
 	return file_server_serverpb_control_proto_rawDescData
 }
 
-var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_server_serverpb_control_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),              // 0: umbra.server.GetStatusRequest
 	(*GetStatusResponse)(nil),             // 1: umbra.server.GetStatusResponse
@@ -501,42 +557,49 @@ var file_server_serverpb_control_proto_goTypes = []any{
 	(*StageShardResponse)(nil),            // 5: umbra.server.StageShardResponse
 	(*CheckRestartResponse)(nil),          // 6: umbra.server.CheckRestartResponse
 	(*ChangePolicyRequest)(nil),           // 7: umbra.server.ChangePolicyRequest
-	(*v1.ServerStatus)(nil),               // 8: umbra.v1.ServerStatus
-	(*v1.ShardStatus)(nil),                // 9: umbra.v1.ShardStatus
-	(*directorypb.Directory)(nil),         // 10: umbra.directory.Directory
-	(*ledgerpb.AuditRecord)(nil),          // 11: umbra.ledger.AuditRecord
-	(*v1.Policy)(nil),                     // 12: umbra.v1.Policy
-	(*ledgerpb.Quota)(nil),                // 13: umbra.ledger.Quota
-	(*v1.TransferLeadershipRequest)(nil),  // 14: umbra.v1.TransferLeadershipRequest
-	(*v1.CheckRestartRequest)(nil),        // 15: umbra.v1.CheckRestartRequest
-	(*v1.TransferLeadershipResponse)(nil), // 16: umbra.v1.TransferLeadershipResponse
-	(*ledgerpb.Policy)(nil),               // 17: umbra.ledger.Policy
+	(*UpdateQuotaRequest)(nil),            // 8: umbra.server.UpdateQuotaRequest
+	(*v1.ServerStatus)(nil),               // 9: umbra.v1.ServerStatus
+	(*v1.ShardStatus)(nil),                // 10: umbra.v1.ShardStatus
+	(*directorypb.Directory)(nil),         // 11: umbra.directory.Directory
+	(*ledgerpb.AuditRecord)(nil),          // 12: umbra.ledger.AuditRecord
+	(*v1.Policy)(nil),                     // 13: umbra.v1.Policy
+	(*ledgerpb.Quota)(nil),                // 14: umbra.ledger.Quota
+	(*v1.UpdateQuotaRequest)(nil),         // 15: umbra.v1.UpdateQuotaRequest
+	(*v1.TransferLeadershipRequest)(nil),  // 16: umbra.v1.TransferLeadershipRequest
+	(*v1.CheckRestartRequest)(nil),        // 17: umbra.v1.CheckRestartRequest
+	(*v1.TransferLeadershipResponse)(nil), // 18: umbra.v1.TransferLeadershipResponse
+	(*ledgerpb.Policy)(nil),               // 19: umbra.ledger.Policy
+	(*v1.UpdateQuotaResponse)(nil),        // 20: umbra.v1.UpdateQuotaResponse
 }
 var file_server_serverpb_control_proto_depIdxs = []int32{
-	8,  // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
-	9,  // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
+	9,  // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
+	10, // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
 	2,  // 2: umbra.server.GetStatusResponse.renewals:type_name -> umbra.server.Renewal
-	10, // 3: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
-	11, // 4: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
-	12, // 5: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
-	13, // 6: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
-	0,  // 7: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
-	3,  // 8: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
-	4,  // 9: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
-	14, // 10: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
-	15, // 11: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
-	7,  // 12: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
-	1,  // 13: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
-	3,  // 14: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
-	5,  // 15: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
-	16, // 16: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
-	6,  // 17: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
-	17, // 18: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 3: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
+	12, // 4: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
+	13, // 5: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
+	14, // 6: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
+	12, // 7: umbra.server.UpdateQuotaRequest.audit:type_name -> umbra.ledger.AuditRecord
+	15, // 8: umbra.server.UpdateQuotaRequest.update:type_name -> umbra.v1.UpdateQuotaRequest
+	0,  // 9: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
+	3,  // 10: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
+	4,  // 11: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
+	16, // 12: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
+	17, // 13: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
+	7,  // 14: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
+	8,  // 15: umbra.server.ControlService.UpdateQuota:input_type -> umbra.server.UpdateQuotaRequest
+	1,  // 16: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
+	3,  // 17: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
+	5,  // 18: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
+	18, // 19: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
+	6,  // 20: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
+	19, // 21: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
+	20, // 22: umbra.server.ControlService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
+	16, // [16:23] is the sub-list for method output_type
+	9,  // [9:16] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_server_serverpb_control_proto_init() }
@@ -550,7 +613,7 @@ func file_server_serverpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_server_serverpb_control_proto_rawDesc), len(file_server_serverpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

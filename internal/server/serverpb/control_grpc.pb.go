@@ -29,6 +29,7 @@ const (
 	ControlService_TransferLeadership_FullMethodName = "/umbra.server.ControlService/TransferLeadership"
 	ControlService_CheckRestart_FullMethodName       = "/umbra.server.ControlService/CheckRestart"
 	ControlService_ChangePolicy_FullMethodName       = "/umbra.server.ControlService/ChangePolicy"
+	ControlService_UpdateQuota_FullMethodName        = "/umbra.server.ControlService/UpdateQuota"
 )
 
 // ControlServiceClient is the client API for ControlService service.
@@ -49,6 +50,9 @@ type ControlServiceClient interface {
 	// ChangePolicy fails with unavailable unless this server leads shard 0. It
 	// orders the changes to the policy and to quotas, and spreads them to every shard.
 	ChangePolicy(ctx context.Context, in *ChangePolicyRequest, opts ...grpc.CallOption) (*ledgerpb.Policy, error)
+	// UpdateQuota is ChangePolicy for some fields of a quota. It is a method of
+	// its own, so that a leader of release 0.1.0 refuses it.
+	UpdateQuota(ctx context.Context, in *UpdateQuotaRequest, opts ...grpc.CallOption) (*v1.UpdateQuotaResponse, error)
 }
 
 type controlServiceClient struct {
@@ -119,6 +123,16 @@ func (c *controlServiceClient) ChangePolicy(ctx context.Context, in *ChangePolic
 	return out, nil
 }
 
+func (c *controlServiceClient) UpdateQuota(ctx context.Context, in *UpdateQuotaRequest, opts ...grpc.CallOption) (*v1.UpdateQuotaResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.UpdateQuotaResponse)
+	err := c.cc.Invoke(ctx, ControlService_UpdateQuota_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServiceServer is the server API for ControlService service.
 // All implementations must embed UnimplementedControlServiceServer
 // for forward compatibility.
@@ -137,6 +151,9 @@ type ControlServiceServer interface {
 	// ChangePolicy fails with unavailable unless this server leads shard 0. It
 	// orders the changes to the policy and to quotas, and spreads them to every shard.
 	ChangePolicy(context.Context, *ChangePolicyRequest) (*ledgerpb.Policy, error)
+	// UpdateQuota is ChangePolicy for some fields of a quota. It is a method of
+	// its own, so that a leader of release 0.1.0 refuses it.
+	UpdateQuota(context.Context, *UpdateQuotaRequest) (*v1.UpdateQuotaResponse, error)
 	mustEmbedUnimplementedControlServiceServer()
 }
 
@@ -164,6 +181,9 @@ func (UnimplementedControlServiceServer) CheckRestart(context.Context, *v1.Check
 }
 func (UnimplementedControlServiceServer) ChangePolicy(context.Context, *ChangePolicyRequest) (*ledgerpb.Policy, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangePolicy not implemented")
+}
+func (UnimplementedControlServiceServer) UpdateQuota(context.Context, *UpdateQuotaRequest) (*v1.UpdateQuotaResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateQuota not implemented")
 }
 func (UnimplementedControlServiceServer) mustEmbedUnimplementedControlServiceServer() {}
 func (UnimplementedControlServiceServer) testEmbeddedByValue()                        {}
@@ -294,6 +314,24 @@ func _ControlService_ChangePolicy_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlService_UpdateQuota_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateQuotaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServiceServer).UpdateQuota(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlService_UpdateQuota_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServiceServer).UpdateQuota(ctx, req.(*UpdateQuotaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlService_ServiceDesc is the grpc.ServiceDesc for ControlService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -324,6 +362,10 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangePolicy",
 			Handler:    _ControlService_ChangePolicy_Handler,
+		},
+		{
+			MethodName: "UpdateQuota",
+			Handler:    _ControlService_UpdateQuota_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,19 @@
+package server
+
+import (
+	"context"
+	"strings"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+)
+
+func (s *clusterService) ListRevokedServers(context.Context, *umbrav1.ListRevokedServersRequest) (*umbrav1.ListRevokedServersResponse, error) {
+	response := &umbrav1.ListRevokedServersResponse{MinGenerations: map[string]uint64{}}
+	for node, generation := range s.loadView().RevokedNodes {
+		if name, isServer := strings.CutPrefix(node, pki.Identity{Role: pki.RoleServer}.String()); isServer {
+			response.MinGenerations[name] = generation
+		}
+	}
+	return response, nil
+}
