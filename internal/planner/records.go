@@ -32,6 +32,7 @@ func copyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.FinishedAt, next.ExitCode, next.Failure = task.FinishedAt, task.ExitCode, task.Failure
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
+	next.StorageCells = task.StorageCells
 	return next
 }
 

@@ -218,6 +218,9 @@ type Transaction struct {
 	Policy   *Policy    `protobuf:"bytes,8,opt,name=policy,proto3" json:"policy,omitempty"`
 	// Present if an operator or approver caused the transaction.
 	Audit *AuditRecord `protobuf:"bytes,9,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Apply also checks the memory and storage that new reservations hold. Release
+	// 0.1.0 did not set it, and booked windows without reserving their storage.
+	ChecksOccupancy bool `protobuf:"varint,15,opt,name=checks_occupancy,json=checksOccupancy,proto3" json:"checks_occupancy,omitempty"`
 	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
 	RewindsTime   bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -315,6 +318,13 @@ func (x *Transaction) GetAudit() *AuditRecord {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Transaction) GetChecksOccupancy() bool {
+	if x != nil {
+		return x.ChecksOccupancy
+	}
+	return false
 }
 
 func (x *Transaction) GetRewindsTime() bool {
@@ -721,6 +731,9 @@ type Task struct {
 	DiscardedWork    int64  `protobuf:"varint,25,opt,name=discarded_work,json=discardedWork,proto3" json:"discarded_work,omitempty"`
 	TransferredBytes int64  `protobuf:"varint,26,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	OwnerShard       uint32 `protobuf:"varint,27,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
+	// The cells on which an advance reservation holds storage for the job's replicas.
+	// It has no meaning unless the task is pending and has a reservation.
+	StorageCells []string `protobuf:"bytes,35,rep,name=storage_cells,json=storageCells,proto3" json:"storage_cells,omitempty"`
 	// Nil until an instance has ended through a fault of its cell.
 	Restart       *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -944,6 +957,13 @@ func (x *Task) GetOwnerShard() uint32 {
 		return x.OwnerShard
 	}
 	return 0
+}
+
+func (x *Task) GetStorageCells() []string {
+	if x != nil {
+		return x.StorageCells
+	}
+	return nil
 }
 
 func (x *Task) GetRestart() *Restart {
@@ -2139,8 +2159,12 @@ type Telemetry struct {
 	TransferHeat            int64                  `protobuf:"varint,11,opt,name=transfer_heat,json=transferHeat,proto3" json:"transfer_heat,omitempty"`
 	Degraded                bool                   `protobuf:"varint,12,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	InEclipse               bool                   `protobuf:"varint,13,opt,name=in_eclipse,json=inEclipse,proto3" json:"in_eclipse,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The parts of power_limit and heat_limit that were not observed, but taken from
+	// a forecast step that began while the publication was in transit.
+	AssumedPower  int64 `protobuf:"varint,20,opt,name=assumed_power,json=assumedPower,proto3" json:"assumed_power,omitempty"`
+	AssumedHeat   int64 `protobuf:"varint,21,opt,name=assumed_heat,json=assumedHeat,proto3" json:"assumed_heat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
@@ -2262,6 +2286,20 @@ func (x *Telemetry) GetInEclipse() bool {
 		return x.InEclipse
 	}
 	return false
+}
+
+func (x *Telemetry) GetAssumedPower() int64 {
+	if x != nil {
+		return x.AssumedPower
+	}
+	return 0
+}
+
+func (x *Telemetry) GetAssumedHeat() int64 {
+	if x != nil {
+		return x.AssumedHeat
+	}
+	return 0
 }
 
 // LimitStep holds from start until the next step.
@@ -2691,7 +2729,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xa3\x03\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xce\x03\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -2701,7 +2739,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06quotas\x18\x06 \x03(\v2\x13.umbra.ledger.QuotaR\x06quotas\x121\n" +
 	"\bsettings\x18\a \x03(\v2\x15.umbra.ledger.SettingR\bsettings\x12,\n" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
-	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12!\n" +
+	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
+	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
 	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\x9d\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
@@ -2742,7 +2781,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xf9\a\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\x9e\b\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -2779,7 +2818,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0ediscarded_work\x18\x19 \x01(\x03R\rdiscardedWork\x12+\n" +
 	"\x11transferred_bytes\x18\x1a \x01(\x03R\x10transferredBytes\x12\x1f\n" +
 	"\vowner_shard\x18\x1b \x01(\rR\n" +
-	"ownerShard\x12/\n" +
+	"ownerShard\x12#\n" +
+	"\rstorage_cells\x18# \x03(\tR\fstorageCells\x12/\n" +
 	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestartB\f\n" +
 	"\n" +
 	"_exit_code\"s\n" +
@@ -2902,7 +2942,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
 	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
-	"sensorLost\"\xde\x03\n" +
+	"sensorLost\"\xa6\x04\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2924,7 +2964,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\rtransfer_heat\x18\v \x01(\x03R\ftransferHeat\x12\x1a\n" +
 	"\bdegraded\x18\f \x01(\bR\bdegraded\x12\x1d\n" +
 	"\n" +
-	"in_eclipse\x18\r \x01(\bR\tinEclipse\"K\n" +
+	"in_eclipse\x18\r \x01(\bR\tinEclipse\x12#\n" +
+	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
+	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
