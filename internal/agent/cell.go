@@ -27,6 +27,7 @@ type cell struct {
 	sendLimiter    *checkpoint.Limiter
 	receiveLimiter *checkpoint.Limiter
 	meter          receiveMeter
+	flowControl    flowControl
 	// session is set before the first update arrives, and so before any report or operation.
 	session *session
 	// pendingDraw and isDrawPending are guarded by the sensor's mutex.
@@ -58,6 +59,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 		sendLimiter: checkpoint.NewLimiter(0), receiveLimiter: checkpoint.NewLimiter(0), timerIndex: -1,
 		cancels: map[*core.Operation]context.CancelFunc{}, workspaces: map[uint64]*workspace{},
 	}
+	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
 	c.store.Faults = a.Injector
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
@@ -111,8 +113,9 @@ func (c *cell) advance(now int64) {
 	if c.session != nil {
 		c.core.SetClockOffset(c.session.clock.getOffset())
 	}
-	c.core.SetRecentBytes(c.transport.CountAwaitedBytes() + c.meter.addBytes(now, 0))
+	c.core.SetRecentBytes(max(c.transport.CountAwaitedBytes()+c.meter.addBytes(now, 0), c.flowControl.countHeatingBytes(reading)))
 	c.core.Advance(now)
+	c.setReceiveLimit(computeReceiveLimit(reading, c.core.GetFreeHeat()))
 	if wakeAt := c.core.NextWakeTime(); wakeAt != core.Never {
 		c.agent.timers.schedule(c, wakeAt)
 	}

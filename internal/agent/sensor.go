@@ -62,6 +62,21 @@ func (s *sensor) queueDraw(c *cell, draw core.Draw) {
 	s.markDrawPending(c)
 }
 
+// queueReceiveLimit has the cell's draw sent again, with limit.
+func (s *sensor) queueReceiveLimit(c *cell, limit int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c.flowControl.limit = limit
+	s.markDrawPending(c)
+}
+
+// repeatDraw has the cell's draw sent again.
+func (s *sensor) repeatDraw(c *cell) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.markDrawPending(c)
+}
+
 func (s *sensor) markDrawPending(c *cell) {
 	if !c.isDrawPending {
 		c.isDrawPending = true
@@ -117,7 +132,7 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 	if err != nil {
 		return false, err
 	}
-	confirmed := newSignal()
+	confirmed := make(chan *umbrav1.SenseResponse, 1) // One request is in flight at a time.
 	s.requestNumber.Store(0)
 	sender.Go(func() { s.sendRequests(ctx, stream, confirmed) })
 	for confirmedNumber := uint64(0); ; wasAttached = true {
@@ -137,7 +152,7 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 			return true, fmt.Errorf("confirmed_number=%d, but the last request has number=%d", number, s.requestNumber.Load())
 		} else if number > confirmedNumber {
 			confirmedNumber = number
-			confirmed.notify()
+			confirmed <- response
 		}
 	}
 }
@@ -154,7 +169,7 @@ func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 
 // sendRequests runs until the stream fails, which its receiver also observes. One
 // request is in flight at a time, so a backlog of events cannot delay a confirmation.
-func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareService_SenseClient, confirmed signal) {
+func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareService_SenseClient, confirmed <-chan *umbrav1.SenseResponse) {
 	a := s.agent
 	heartbeat := time.NewTimer(heartbeatInterval)
 	defer heartbeat.Stop()
@@ -165,14 +180,17 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 			return
 		}
 		heartbeat.Reset(heartbeatInterval)
+		var response *umbrav1.SenseResponse
 		select {
-		case <-confirmed:
+		case response = <-confirmed:
 		case <-ctx.Done():
 			return
 		}
 		s.unconfirmedEvents, s.confirmedEventCount = nil, s.confirmedEventCount+uint64(len(request.JobEvents))
 		for _, draw := range request.Draws {
-			a.cellsByName[draw.Cell].reportedHeat.Store(draw.JobHeatMilliwatts)
+			c := a.cellsByName[draw.Cell]
+			c.reportedHeat.Store(draw.JobHeatMilliwatts)
+			c.confirmReceiveLimit(draw.MaxReceivedBytes, response.ExcessReceivedBytes[draw.Cell])
 		}
 		a.lease.renew(sentAt)
 		delayNextBatch(len(request.JobEvents), maxSensorBatchDelay)
@@ -214,8 +232,9 @@ func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	for _, c := range takeBatch(&s.changedCells, nil, s.queued) {
 		c.isDrawPending = false
 		c.reportedHeat.Store(max(c.reportedHeat.Load(), c.pendingDraw.Heat))
-		request.Draws = append(request.Draws,
-			&umbrav1.CellDraw{Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat})
+		request.Draws = append(request.Draws, &umbrav1.CellDraw{
+			Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat, MaxReceivedBytes: c.flowControl.takeLimit(),
+		})
 	}
 	return request
 }

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -41,7 +43,8 @@ type Endpoint struct {
 // Fleet resolves cell names and meters transfers. It must be safe for concurrent use.
 type Fleet interface {
 	ResolveCell(name string) (Endpoint, error)
-	RecordTransfer(sourceCellIndex, targetCellIndex, byteCount int)
+	// AcceptBytes meters as many of byteCount bytes as the target's flow control accepts now, and returns their count.
+	AcceptBytes(sourceCellIndex, targetCellIndex, byteCount int) int
 }
 
 // Proxy relays connections between cells. A byte counts once against the rate
@@ -160,13 +163,27 @@ func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCP
 		}
 		r.recordActivity()
 		if err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err == nil {
-			// Metering precedes the write, so that a byte's heat never starts after the target has read it.
-			p.fleet.RecordTransfer(source.CellIndex, target.CellIndex, byteCount)
-			_, err = writer.Write((*buffer)[:byteCount])
+			err = p.deliverSlice(ctx, writer, source, target, (*buffer)[:byteCount])
 		}
 		p.buffers.Put(buffer)
 	}
 	return err
+}
+
+// deliverSlice writes data as fast as the target's flow control accepts it.
+func (p *Proxy) deliverSlice(ctx context.Context, writer io.Writer, source, target Endpoint, data []byte) error {
+	for {
+		// Metering precedes the write, so that a byte's heat never starts after the target has read it.
+		if acceptedCount := p.fleet.AcceptBytes(source.CellIndex, target.CellIndex, len(data)); acceptedCount > 0 {
+			_, err := writer.Write(data[:acceptedCount])
+			if data = data[acceptedCount:]; err != nil || len(data) == 0 {
+				return err
+			}
+		}
+		if !wait.Sleep(ctx, sliceDuration) {
+			return ctx.Err()
+		}
+	}
 }
 
 // readSlice takes a buffer from the pool only once there is data, so an idle connection holds none.

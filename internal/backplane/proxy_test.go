@@ -25,6 +25,8 @@ const testRelayCount = 16
 type testFleet struct {
 	proxyAddress, cellAddress string
 	byteCounts                [4][4]atomic.Int64
+	// maxAcceptedBytes, if positive, bounds the result of AcceptBytes.
+	maxAcceptedBytes atomic.Int64
 }
 
 func (f *testFleet) ResolveCell(name string) (Endpoint, error) {
@@ -38,8 +40,12 @@ func (f *testFleet) ResolveCell(name string) (Endpoint, error) {
 	return endpoint, nil
 }
 
-func (f *testFleet) RecordTransfer(source, target, byteCount int) {
+func (f *testFleet) AcceptBytes(source, target, byteCount int) int {
+	if limit := f.maxAcceptedBytes.Load(); limit > 0 {
+		byteCount = min(byteCount, int(limit))
+	}
 	f.byteCounts[source][target].Add(int64(byteCount))
+	return byteCount
 }
 
 func startFleet(t testing.TB, bitsPerSecond float64, handle func(net.Conn)) *testFleet {
@@ -107,6 +113,18 @@ func discardBytes(connection net.Conn) {
 		if _, err := connection.Read(buffer); err != nil {
 			return
 		}
+	}
+}
+
+func TestSliceThatFlowControlSplitsArrivesWhole(t *testing.T) {
+	fleet := startFleet(t, 10e9, func(connection net.Conn) { _, _ = io.Copy(connection, connection) })
+	fleet.maxAcceptedBytes.Store(3)
+	const payload = "0123456789"
+	if reply := fleet.exchange(t, "a0", "b0", []byte(payload), 1); string(reply) != payload {
+		t.Errorf("reply = %q, expected %q", reply, payload)
+	}
+	if byteCount := fleet.byteCounts[0][2].Load(); byteCount != int64(len(payload)) {
+		t.Errorf("metered bytes = %d, expected %d", byteCount, len(payload))
 	}
 }
 

@@ -57,7 +57,7 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 			if err := s.applySenseRequest(stream.Context(), session, request); err != nil {
 				return err
 			}
-			response.ConfirmedNumber = request.Number
+			response.ConfirmedNumber, response.ExcessReceivedBytes = request.Number, s.findExcessReceptions(session, request.Draws)
 		case <-session.changed:
 		}
 		response.Readings = s.takeReadings(session)
@@ -111,6 +111,9 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 			return status.Errorf(codes.InvalidArgument, "draws: cell %q is not attached to this stream", draw.Cell)
 		}
 		cell := s.catchUpCell(cellIndex, now)
+		if cell.session == session {
+			cell.maxReceivedBytes = draw.MaxReceivedBytes
+		}
 		if cell.session == session && (cell.jobPowerMilliwatts != draw.JobPowerMilliwatts || cell.jobHeatMilliwatts != draw.JobHeatMilliwatts) {
 			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = draw.JobPowerMilliwatts, draw.JobHeatMilliwatts
 			cell.transferHeatMilliwatts = s.measureTransferHeat(cellIndex, now) // The meter's tick may be overdue.

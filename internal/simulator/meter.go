@@ -53,13 +53,22 @@ func (s *Simulator) ResolveCell(name string) (backplane.Endpoint, error) {
 	}, nil
 }
 
-// RecordTransfer implements backplane.Fleet.
-func (s *Simulator) RecordTransfer(sourceCellIndex, targetCellIndex, byteCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.transfers.pairBytes[cellPair{sourceCellIndex, targetCellIndex}] += int64(byteCount)
-	window := s.transfers.windows[targetCellIndex]
-	s.transfers.windows[targetCellIndex] = receiveWindow{append(window.deliveries, delivery{time.Now(), byteCount}), window.byteCount + byteCount}
+func (m *transferMeter) recordDelivery(pair cellPair, d delivery) {
+	m.pairBytes[pair] += int64(d.byteCount)
+	window := m.windows[pair.target]
+	m.windows[pair.target] = receiveWindow{append(window.deliveries, d), window.byteCount + d.byteCount}
+}
+
+// countReceivedBytes returns what a cell received in the heatWindow before now, and discards older deliveries.
+func (m *transferMeter) countReceivedBytes(cellIndex int, now time.Time) int {
+	window, exists := m.windows[cellIndex]
+	for len(window.deliveries) > 0 && now.Sub(window.deliveries[0].time) > heatWindow {
+		window = receiveWindow{window.deliveries[1:], window.byteCount - window.deliveries[0].byteCount}
+	}
+	if exists {
+		m.windows[cellIndex] = window
+	}
+	return window.byteCount
 }
 
 // meterTransfers reports the bytes of the last tick, and updates each receiver's transfer heat.
@@ -81,20 +90,16 @@ func (s *Simulator) meterTransfers(now time.Time, _ time.Duration) {
 	}
 }
 
-// measureTransferHeat returns the heat of what a cell received in the heatWindow before now, and discards older deliveries.
+// measureTransferHeat returns the heat of what a cell received in the heatWindow before now.
 func (s *Simulator) measureTransferHeat(cellIndex int, now time.Time) (heatMilliwatts int64) {
-	window, fleet := s.transfers.windows[cellIndex], &s.config.Fleet
-	for len(window.deliveries) > 0 && now.Sub(window.deliveries[0].time) > heatWindow {
-		window = receiveWindow{window.deliveries[1:], window.byteCount - window.deliveries[0].byteCount}
-	}
-	if len(window.deliveries) == 0 {
+	byteCount, fleet := s.transfers.countReceivedBytes(cellIndex, now), &s.config.Fleet
+	if byteCount == 0 {
 		delete(s.transfers.windows, cellIndex)
 		return 0
 	}
-	s.transfers.windows[cellIndex] = window
 	fullRateBytes := fleet.BackplaneBitsPerSecond / 8 * heatWindow.Seconds()
 	// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
-	return 1000 * int64(fleet.TransferHeatWatts*min(1, float64(window.byteCount)/fullRateBytes))
+	return 1000 * int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))
 }
 
 // meterCell returns a cell's total draw and heat. Under a limit below the safety share, safety loads get the limit.

@@ -27,7 +27,7 @@ func TestDrawIsMeteredWithPresentTransferHeatWhenTicksAreOverdue(t *testing.T) {
 			}
 		}
 
-		s.RecordTransfer(1, 0, int(fleet.BackplaneBitsPerSecond/8))
+		s.AcceptBytes(1, 0, int(fleet.BackplaneBitsPerSecond/8))
 		time.Sleep(time.Second)
 		expectTransferHeat(fleet.TransferHeatWatts)
 		s.meterTransfers(time.Now(), time.Second)

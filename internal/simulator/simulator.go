@@ -97,6 +97,8 @@ type cell struct {
 	jobPowerMilliwatts     int64
 	jobHeatMilliwatts      int64
 	transferHeatMilliwatts int64
+	// maxReceivedBytes is the agent's setting of the port's flow control, or nil.
+	maxReceivedBytes *int64
 	// These identify the last job event that was relayed, so that a resent one is dropped.
 	lastEventBootID, lastEventNumber uint64
 }

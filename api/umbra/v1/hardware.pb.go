@@ -189,8 +189,11 @@ type SenseResponse struct {
 	// The number of the last request received. It states that the readings sent so
 	// far, with those of this response, were current after that request arrived.
 	ConfirmedNumber uint64 `protobuf:"varint,4,opt,name=confirmed_number,json=confirmedNumber,proto3" json:"confirmed_number,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// By cell: the bytes received in the second before the max_received_bytes of the
+	// request that this response first confirms took effect, if they exceed it.
+	ExcessReceivedBytes map[string]int64 `protobuf:"bytes,5,rep,name=excess_received_bytes,json=excessReceivedBytes,proto3" json:"excess_received_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SenseResponse) Reset() {
@@ -249,6 +252,13 @@ func (x *SenseResponse) GetConfirmedNumber() uint64 {
 		return x.ConfirmedNumber
 	}
 	return 0
+}
+
+func (x *SenseResponse) GetExcessReceivedBytes() map[string]int64 {
+	if x != nil {
+		return x.ExcessReceivedBytes
+	}
+	return nil
 }
 
 type CellAttachment struct {
@@ -408,8 +418,11 @@ type CellDraw struct {
 	Cell               string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	JobPowerMilliwatts int64                  `protobuf:"varint,2,opt,name=job_power_milliwatts,json=jobPowerMilliwatts,proto3" json:"job_power_milliwatts,omitempty"`
 	JobHeatMilliwatts  int64                  `protobuf:"varint,3,opt,name=job_heat_milliwatts,json=jobHeatMilliwatts,proto3" json:"job_heat_milliwatts,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Flow control: the cell's port on the backplane accepts at most this many bytes
+	// in any second, and holds back the rest. Unset means no limit.
+	MaxReceivedBytes *int64 `protobuf:"varint,4,opt,name=max_received_bytes,json=maxReceivedBytes,proto3,oneof" json:"max_received_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellDraw) Reset() {
@@ -459,6 +472,13 @@ func (x *CellDraw) GetJobPowerMilliwatts() int64 {
 func (x *CellDraw) GetJobHeatMilliwatts() int64 {
 	if x != nil {
 		return x.JobHeatMilliwatts
+	}
+	return 0
+}
+
+func (x *CellDraw) GetMaxReceivedBytes() int64 {
+	if x != nil && x.MaxReceivedBytes != nil {
+		return *x.MaxReceivedBytes
 	}
 	return 0
 }
@@ -671,12 +691,16 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"job_events\x18\x03 \x03(\v2\x12.umbra.v1.JobEventR\tjobEvents\x12\x16\n" +
 	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x17\n" +
 	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\x12(\n" +
-	"\x10job_event_offset\x18\x06 \x01(\x04R\x0ejobEventOffset\"\xbf\x01\n" +
+	"\x10job_event_offset\x18\x06 \x01(\x04R\x0ejobEventOffset\"\xed\x02\n" +
 	"\rSenseResponse\x121\n" +
 	"\breadings\x18\x01 \x03(\v2\x15.umbra.v1.CellReadingR\breadings\x12+\n" +
 	"\x11backplane_address\x18\x02 \x01(\tR\x10backplaneAddress\x12#\n" +
 	"\rbackplane_key\x18\x03 \x01(\fR\fbackplaneKey\x12)\n" +
-	"\x10confirmed_number\x18\x04 \x01(\x04R\x0fconfirmedNumber\"O\n" +
+	"\x10confirmed_number\x18\x04 \x01(\x04R\x0fconfirmedNumber\x12d\n" +
+	"\x15excess_received_bytes\x18\x05 \x03(\v20.umbra.v1.SenseResponse.ExcessReceivedBytesEntryR\x13excessReceivedBytes\x1aF\n" +
+	"\x18ExcessReceivedBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xee\x02\n" +
@@ -687,11 +711,13 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x17safety_power_milliwatts\x18\x04 \x01(\x03R\x15safetyPowerMilliwatts\x124\n" +
 	"\x16safety_heat_milliwatts\x18\x05 \x01(\x03R\x14safetyHeatMilliwatts\x129\n" +
 	"\x19backplane_bits_per_second\x18\x06 \x01(\x03R\x16backplaneBitsPerSecond\x128\n" +
-	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\"\x80\x01\n" +
+	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\"\xca\x01\n" +
 	"\bCellDraw\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
 	"\x14job_power_milliwatts\x18\x02 \x01(\x03R\x12jobPowerMilliwatts\x12.\n" +
-	"\x13job_heat_milliwatts\x18\x03 \x01(\x03R\x11jobHeatMilliwatts\"\xfd\x02\n" +
+	"\x13job_heat_milliwatts\x18\x03 \x01(\x03R\x11jobHeatMilliwatts\x121\n" +
+	"\x12max_received_bytes\x18\x04 \x01(\x03H\x00R\x10maxReceivedBytes\x88\x01\x01B\x15\n" +
+	"\x13_max_received_bytes\"\xfd\x02\n" +
 	"\bJobEvent\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.umbra.v1.JobEventKindR\x04kind\x12&\n" +
 	"\x0ftime_unix_nanos\x18\x02 \x01(\x03R\rtimeUnixNanos\x12\x12\n" +
@@ -736,7 +762,7 @@ func file_umbra_v1_hardware_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_hardware_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_umbra_v1_hardware_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_umbra_v1_hardware_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_umbra_v1_hardware_proto_goTypes = []any{
 	(JobEventKind)(0),      // 0: umbra.v1.JobEventKind
 	(*SenseRequest)(nil),   // 1: umbra.v1.SenseRequest
@@ -746,21 +772,23 @@ var file_umbra_v1_hardware_proto_goTypes = []any{
 	(*CellDraw)(nil),       // 5: umbra.v1.CellDraw
 	(*JobEvent)(nil),       // 6: umbra.v1.JobEvent
 	(*JobEventOutput)(nil), // 7: umbra.v1.JobEventOutput
+	nil,                    // 8: umbra.v1.SenseResponse.ExcessReceivedBytesEntry
 }
 var file_umbra_v1_hardware_proto_depIdxs = []int32{
 	3, // 0: umbra.v1.SenseRequest.attachments:type_name -> umbra.v1.CellAttachment
 	5, // 1: umbra.v1.SenseRequest.draws:type_name -> umbra.v1.CellDraw
 	6, // 2: umbra.v1.SenseRequest.job_events:type_name -> umbra.v1.JobEvent
 	4, // 3: umbra.v1.SenseResponse.readings:type_name -> umbra.v1.CellReading
-	0, // 4: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
-	7, // 5: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
-	1, // 6: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
-	2, // 7: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 4: umbra.v1.SenseResponse.excess_received_bytes:type_name -> umbra.v1.SenseResponse.ExcessReceivedBytesEntry
+	0, // 5: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
+	7, // 6: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
+	1, // 7: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
+	2, // 8: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_hardware_proto_init() }
@@ -768,13 +796,14 @@ func file_umbra_v1_hardware_proto_init() {
 	if File_umbra_v1_hardware_proto != nil {
 		return
 	}
+	file_umbra_v1_hardware_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_hardware_proto_rawDesc), len(file_umbra_v1_hardware_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

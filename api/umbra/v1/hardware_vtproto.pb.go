@@ -182,6 +182,11 @@ func (m *CellDraw) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxReceivedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxReceivedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.JobHeatMilliwatts != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobHeatMilliwatts))
 		i--
@@ -432,6 +437,9 @@ func (m *CellDraw) SizeVT() (n int) {
 	}
 	if m.JobHeatMilliwatts != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.JobHeatMilliwatts))
+	}
+	if m.MaxReceivedBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxReceivedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -923,6 +931,26 @@ func (m *CellDraw) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReceivedBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxReceivedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1838,6 +1866,26 @@ func (m *CellDraw) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxReceivedBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxReceivedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

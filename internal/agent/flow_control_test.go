@@ -1,0 +1,53 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+)
+
+func TestReceiveLimitFitsFreeHeatAtEveryLinkRate(t *testing.T) {
+	for linkRate := int64(125); linkRate <= 1e13/8; linkRate *= 10 {
+		for _, freeHeat := range []int64{0, 998, 1_000, 9_375, 149_999, 150_000} {
+			reading := core.Reading{Heat: 1_000_000, LinkRate: linkRate, TransferHeat: 150_000}
+			limit := computeReceiveLimit(reading, freeHeat)
+			computeHeat := func(byteCount int64) float64 { return 150_000 * float64(min(byteCount, linkRate)) / float64(linkRate) }
+			if allowed := float64(max(freeHeat, minReceiveHeat)); computeHeat(limit) > allowed || limit < linkRate && computeHeat(limit+2) <= allowed {
+				t.Errorf("LinkRate=%d, freeHeat=%d: limit = %d, expected the most bytes that fit", linkRate, freeHeat, limit)
+			}
+		}
+	}
+}
+
+func TestJobGetsHeatOnlyAfterHardwareConfirmsLowerReceiveLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const freeBytes = testLinkRate / 10
+		f := startFakeSensor(t)
+		takeRequest := func(expectedHeat int64, expectedLimit *int64) *umbrav1.SenseRequest {
+			t.Helper()
+			request := <-f.requests
+			draw := request.Draws[0]
+			if draw.JobHeatMilliwatts != expectedHeat || (draw.MaxReceivedBytes == nil) != (expectedLimit == nil) ||
+				expectedLimit != nil && *draw.MaxReceivedBytes != *expectedLimit {
+				t.Fatalf("draw = %v, expected job_heat_milliwatts=%d and another max_received_bytes", draw, expectedHeat)
+			}
+			return request
+		}
+		f.sendReading((<-f.requests).Number)
+		raised := takeRequest(testJobHeat, new(int64(freeBytes)))
+		f.setPowerLimit(0)
+		f.confirmRequest(raised)
+		unlimited := takeRequest(0, nil)
+
+		f.cell.update(func(int64) { f.cell.reading.Power = testJobPower })
+		f.confirmRequest(unlimited)
+		lowered := takeRequest(0, new(int64(freeBytes)))
+		f.expectPower(0)
+		f.responses <- &umbrav1.SenseResponse{ConfirmedNumber: lowered.Number, ExcessReceivedBytes: map[string]int64{testCellName: 2 * freeBytes}}
+		f.expectPower(0)
+		f.confirmRequest(takeRequest(0, new(int64(freeBytes))))
+		f.expectPower(testJobPower)
+	})
+}
