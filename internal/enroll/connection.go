@@ -44,7 +44,10 @@ func (c *Connection) getClient() (*client.Client, error) {
 	if c.cluster != nil && slices.Equal(addresses, c.addresses) {
 		return c.cluster, nil
 	}
-	cluster, err := client.New(&client.Config{Endpoints: addresses}, client.Options{TLS: c.credentials.NewClientConfig(pki.ExpectRole(pki.RoleServer))})
+	verifier := pki.ExpectRole(pki.RoleServer)
+	cluster, err := client.New(&client.Config{Endpoints: addresses}, client.Options{
+		TLS: c.credentials.NewClientConfig(verifier), DialOptions: []grpc.DialOption{c.credentials.NewDialOption(verifier)},
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -129,6 +129,7 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 // DialServer returns a gRPC connection, on mutual TLS, to a server that verifier accepts.
 func DialServer(address string, credentials *pki.Credentials, verifier pki.Verifier, dial DialFunc, overrides ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options := append(client.NewDialOptions(credentials.NewClientConfig(verifier)),
+		credentials.NewDialOption(verifier),
 		grpc.WithAuthority(pki.NodeServerName),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }),
 	)

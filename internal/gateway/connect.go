@@ -26,7 +26,7 @@ func (g *Gateway) registerConnectService(description *grpc.ServiceDesc, implemen
 				if err != nil {
 					return convertError(err)
 				}
-				return stream.Send(response)
+				return sendWithinBudget(ctx, stream, response)
 			},
 		})
 	}
@@ -39,6 +39,16 @@ func (g *Gateway) registerConnectService(description *grpc.ServiceDesc, implemen
 			},
 		})
 	}
+}
+
+// sendWithinBudget charges message until Send returns, which waits for the client.
+func sendWithinBudget(ctx context.Context, stream connect.ServerStream, message any) error {
+	charge, err := getCallMeter(ctx).chargeResponse(message, connectExpansion)
+	if err != nil {
+		return convertError(err)
+	}
+	defer charge.release()
+	return stream.Send(message)
 }
 
 func (g *Gateway) mountConnectServer() {
@@ -92,7 +102,7 @@ func (s *adaptedStream) Context() context.Context     { return s.ctx }
 func (s *adaptedStream) SetHeader(metadata.MD) error  { return nil }
 func (s *adaptedStream) SendHeader(metadata.MD) error { return s.stream.SendHeaders() }
 func (s *adaptedStream) SetTrailer(metadata.MD)       {}
-func (s *adaptedStream) SendMsg(message any) error    { return s.stream.Send(message) }
+func (s *adaptedStream) SendMsg(message any) error    { return sendWithinBudget(s.ctx, s.stream, message) }
 
 func (s *adaptedStream) RecvMsg(message any) error {
 	getCallMeter(s.ctx).addBytes(math.MinInt64)

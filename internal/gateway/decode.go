@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/grpc"
@@ -29,6 +30,8 @@ const (
 	// maxUncountedBytes is the size up to which a request cannot have too many fields.
 	maxUncountedBytes = 2 * maxRequestFields
 )
+
+const maxDecodeErrorBytes = 512
 
 var errTooManyFields = fmt.Errorf("the request has more than %d fields and list entries", maxRequestFields)
 
@@ -67,15 +70,20 @@ func receiveRequest(meter *CallMeter, receive func(any) error, message any) (wir
 	return target.wireBytes, err
 }
 
-// decodeIntoTargets returns description with handlers that call receiveRequest.
+// decodeIntoTargets returns description with handlers that call receiveRequest, and charge their responses.
 func decodeIntoTargets(description grpc.ServiceDesc) *grpc.ServiceDesc {
 	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
 	for index, method := range description.Methods {
 		description.Methods[index].Handler = func(implementation any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(implementation, ctx, func(message any) error {
-				_, err := receiveRequest(getCallMeter(ctx), decode, message)
+			meter := getCallMeter(ctx)
+			response, err := method.Handler(implementation, ctx, func(message any) error {
+				_, err := receiveRequest(meter, decode, message)
 				return err
 			}, nil)
+			if err != nil {
+				return nil, err
+			}
+			return newChargedResponse(meter, response)
 		}
 	}
 	for index, method := range description.Streams {
@@ -98,6 +106,22 @@ func (s *targetStream) RecvMsg(message any) (err error) {
 	return err
 }
 
+func (s *targetStream) SendMsg(message any) error {
+	response, err := newChargedResponse(getCallMeter(s.Context()), message)
+	if err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(response)
+}
+
+// shortenError bounds the message of a decoder's error, which may quote a whole field of the request.
+func shortenError(err error) error {
+	if err == nil || len(err.Error()) <= maxDecodeErrorBytes {
+		return err
+	}
+	return fmt.Errorf("%s... (%d bytes in all)", strings.ToValidUTF8(err.Error()[:maxDecodeErrorBytes], ""), len(err.Error()))
+}
+
 // boundedGRPCCodec decodes into a decodeTarget, and refuses a request with too many fields.
 type boundedGRPCCodec struct{ encoding.CodecV2 }
 
@@ -108,7 +132,7 @@ func (c boundedGRPCCodec) Unmarshal(data mem.BufferSlice, destination any) error
 	if needsCount(data.Len(), target.message) && countBinaryFields(data.Materialize(), target.message) > maxRequestFields {
 		target.err = errTooManyFields
 	} else {
-		target.err = c.CodecV2.Unmarshal(data, target.message)
+		target.err = shortenError(c.CodecV2.Unmarshal(data, target.message))
 	}
 	return nil
 }
@@ -133,7 +157,7 @@ func (c boundedConnectCodec) UnmarshalRead(ctx context.Context, source io.Reader
 	if needsCount(len(data), message) && c.countFields(data, message) > maxRequestFields {
 		return errTooManyFields
 	}
-	return c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message)
+	return shortenError(c.Codec.UnmarshalRead(ctx, bytes.NewBuffer(data), message))
 }
 
 // countBinaryFields counts up to the first malformed field, which the decoder then reports.

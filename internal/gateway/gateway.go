@@ -73,6 +73,8 @@ type Gateway struct {
 
 	clientQueue, nodeQueue, httpQueue *connectionQueue
 	callPacer, handshakePacer         pacer
+	connections                       connectionTable
+	responses                         sendBudget
 }
 
 // New returns a gateway without services.
@@ -162,7 +164,11 @@ func (g *Gateway) Serve(listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go g.dispatchConnection(&orderedConn{Conn: connection})
+		tracked := &trackedConn{orderedConn: orderedConn{Conn: connection}, gateway: g}
+		for _, displaced := range g.connections.add(tracked, computeConnectionLimit()) {
+			displaced.Close()
+		}
+		go g.dispatchConnection(tracked)
 	}
 }
 
@@ -179,7 +185,7 @@ func (g *Gateway) Close() {
 	g.httpServer.Close()
 }
 
-func (g *Gateway) dispatchConnection(tcpConnection *orderedConn) {
+func (g *Gateway) dispatchConnection(tcpConnection *trackedConn) {
 	var offersHTTP1 atomic.Bool
 	connection := tls.Server(tcpConnection, g.handshakePacer.paceHandshake(g.config.Credentials.NewPublicServerConfig(func(offered []string) string {
 		offersHTTP1.Store(slices.Contains(offered, "http/1.1"))
@@ -194,6 +200,10 @@ func (g *Gateway) dispatchConnection(tcpConnection *orderedConn) {
 		return
 	}
 	state := connection.ConnectionState()
+	if len(state.PeerCertificates) > 0 {
+		g.connections.remove(tcpConnection)
+		tcpConnection.watchPeer(state)
+	}
 	if identity, _ := pki.GetPeerIdentity(state); identity.Role == pki.RoleServer && state.NegotiatedProtocol == RawProtocol {
 		tcpConnection.duplicateInto(rawDescriptors)
 	} else if identity.Role != pki.RoleAgent {

@@ -86,12 +86,13 @@ func (c *meteredConn) beginFrame(header []byte) error {
 // attachMeter must run in a tap.ServerInHandle.
 func attachMeter(ctx context.Context) context.Context {
 	client, _ := peer.FromContext(ctx)
-	c := client.LocalAddr.(meteredAddr).connection
+	address := client.LocalAddr.(meteredAddr)
+	c := address.connection
 	if len(c.meters) > 2*c.sweptCount+64 {
 		maps.DeleteFunc(c.meters, func(_ uint32, call meteredCall) bool { return call.ctx.Err() != nil })
 		c.sweptCount = len(c.meters)
 	}
-	meter := &CallMeter{}
+	meter := &CallMeter{connection: address.Addr.(trackedAddr).connection}
 	c.meters[c.streamID] = meteredCall{meter, ctx}
 	return context.WithValue(ctx, meterKey{}, meter)
 }

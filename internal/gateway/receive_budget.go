@@ -26,6 +26,9 @@ type ReceiveBudget struct{ heldBytes atomic.Int64 }
 
 // CallMeter counts the request bytes that one call holds. A nil meter counts nothing.
 type CallMeter struct {
+	connection *trackedConn
+	// account is set before the handler runs.
+	account string
 	// isComplete is set once the client's last frame has arrived.
 	isComplete atomic.Bool
 
@@ -116,7 +119,7 @@ func (m *CallMeter) receiveWithinBudget(receive func(any) error, message any) er
 // of a handler by a bounded amount for each connection, so it is enough to count the body.
 func meterRequests(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		meter := &CallMeter{}
+		meter := &CallMeter{connection: request.Context().Value(http.LocalAddrContextKey).(trackedAddr).connection}
 		request = request.WithContext(context.WithValue(request.Context(), meterKey{}, meter))
 		request.Body = meteredBody{request.Body, meter}
 		handler.ServeHTTP(response, request)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kobalt-orbital/umbra/internal/durable"
@@ -46,6 +47,8 @@ type Bundle struct {
 type Credentials struct {
 	directory string
 	current   atomic.Pointer[parsedBundle]
+	// watches has a *PeerWatch as each key.
+	watches sync.Map
 }
 
 type parsedBundle struct {
@@ -99,7 +102,7 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	return loaded, nil
 }
 
-// Update replaces the bundle on disk, and then for new connections. Calls must not overlap.
+// Update replaces the bundle on disk, and closes the watched connections that the new one does not trust. Calls must not overlap.
 func (c *Credentials) Update(bundle Bundle) error {
 	bundle.Version = bundleVersion
 	parsed, err := parseBundle(bundle)
@@ -114,6 +117,7 @@ func (c *Credentials) Update(bundle Bundle) error {
 		return err
 	}
 	c.current.Store(parsed)
+	c.closeUntrustedConnections()
 	return nil
 }
 
@@ -195,6 +199,14 @@ func NewJoinConfig(authoritiesPEM string) *tls.Config {
 			return (&parsedBundle{authorities: authorities}).verifyPeer(state, ExpectRole(RoleServer))
 		},
 	}
+}
+
+// VerifyCertificate fails unless certificate is unexpired, and from one of authoritiesPEM.
+func VerifyCertificate(certificate *x509.Certificate, authoritiesPEM string) error {
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM([]byte(authoritiesPEM))
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: authorities})
+	return err
 }
 
 func (b *parsedBundle) verifyPeer(state tls.ConnectionState, verifier Verifier) error {

@@ -182,6 +182,10 @@ func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewReques
 	if err := s.checkValidity(origin); err != nil {
 		return nil, err
 	}
+	// The connection of a retired authority is closed only once this server has updated its own credentials.
+	if err := pki.VerifyCertificate(certificate, current.JoinAuthoritiesPEM()); err != nil {
+		return nil, status.Errorf(codes.Unauthenticated, "the certificate of %s is no longer trusted: %v", origin.node, err)
+	}
 	isSigned, err := current.HasSigned(certificate)
 	if err != nil {
 		return nil, err

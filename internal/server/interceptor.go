@@ -22,13 +22,11 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	if tenant, isLimited := origin.getLimitedTenant(); isLimited {
-		meter, err := s.tenantLimiter.beginCall(ctx, tenant)
-		if err != nil {
-			return nil, err
-		}
-		defer s.tenantLimiter.endCall(tenant, meter)
+	admitted, err := s.tenantLimiter.admitCall(ctx, origin)
+	if err != nil {
+		return nil, err
 	}
+	defer admitted.end()
 	// A shutdown does not wait for nodes' calls, some of which are long polls.
 	if origin.node == nil {
 		callCount := s.callsInFlight.Add(1)
@@ -56,13 +54,11 @@ func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, i
 	if err != nil {
 		return err
 	}
-	if tenant, isLimited := origin.getLimitedTenant(); isLimited {
-		meter, err := s.tenantLimiter.beginCall(stream.Context(), tenant)
-		if err != nil {
-			return err
-		}
-		defer s.tenantLimiter.endCall(tenant, meter)
+	admitted, err := s.tenantLimiter.admitCall(stream.Context(), origin)
+	if err != nil {
+		return err
 	}
+	defer admitted.end()
 	return handler(implementation, &authorizedStream{stream, context.WithValue(stream.Context(), callerKey{}, origin), s, origin})
 }
 

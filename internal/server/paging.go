@@ -16,6 +16,8 @@ import (
 const (
 	defaultPageSize = 100
 	maxPageSize     = 1000
+	// maxPageBytes is the size at which a page takes no further shard.
+	maxPageBytes = 2 << 20
 )
 
 // pageRequest is a request message of a paged method.
@@ -74,7 +76,7 @@ func (s *Server) concatenatePages(ctx context.Context, query *shardpb.Query, req
 		return "", err
 	}
 	shardCount := s.loadView().shardCount
-	for shard := uint32(0); shard < shardCount && remaining > 0; shard++ {
+	for shard, byteCount := uint32(0), 0; shard < shardCount && remaining > 0 && byteCount < maxPageBytes; shard++ {
 		if slices.Contains(position.Finished, shard) {
 			continue
 		}
@@ -83,6 +85,7 @@ func (s *Server) concatenatePages(ctx context.Context, query *shardpb.Query, req
 			return "", err
 		}
 		remaining -= int32(collect(page))
+		byteCount += page.SizeVT()
 		if position.advance(shard, page); len(page.NextPageToken) > 0 {
 			break
 		}

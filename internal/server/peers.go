@@ -127,7 +127,7 @@ func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn,
 		tcpConnection.Close()
 		return nil, err
 	}
-	return connection, nil
+	return s.credentials.WatchConnection(connection, connection.ConnectionState()), nil
 }
 
 func (s *Server) acceptRaftConnection(connection *tls.Conn) {

@@ -147,13 +147,6 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	if err != nil {
 		return nil, err
 	}
-	if getCaller(ctx).role == roleTenant {
-		endScan, err := s.tenantLimiter.beginScan(ctx, filter.Tenant)
-		if err != nil {
-			return nil, err
-		}
-		defer endScan()
-	}
 	response := &umbrav1.ListTasksResponse{}
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
 	response.NextPageToken, err = s.concatenatePages(ctx, query, request, func(page *shardpb.QueryResult) int {

@@ -13,6 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/gateway"
 	"github.com/kobalt-orbital/umbra/internal/provision"
@@ -93,16 +94,17 @@ func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 
 func TestScanWaitsOnlyForScansOfItsOwnTenant(t *testing.T) {
 	var limiter tenantLimiter
-	requireValue(limiter.beginCall(t.Context(), "busy"))
-	requireValue(limiter.beginCall(t.Context(), "other"))
-	var endScan func()
+	beginScan := func(ctx context.Context, tenant string) (admittedCall, error) {
+		return limiter.admitCall(ctx, &caller{role: roleTenant, method: umbrav1.TaskService_ListTasks_FullMethodName, claims: &auth.Claims{Tenant: tenant}})
+	}
+	var scan admittedCall
 	for range maxTenantScans {
-		endScan = requireValue(limiter.beginScan(t.Context(), "busy"))
+		scan = requireValue(beginScan(t.Context(), "busy"))
 	}
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	requireCode(t, codes.Canceled, getError(limiter.beginScan(cancelled, "busy")))
-	requireValue(limiter.beginScan(t.Context(), "other"))
-	endScan()
-	requireValue(limiter.beginScan(t.Context(), "busy"))
+	requireCode(t, codes.Canceled, getError(beginScan(cancelled, "busy")))
+	requireValue(beginScan(t.Context(), "other"))
+	scan.end()
+	requireValue(beginScan(t.Context(), "busy"))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
+	"github.com/kobalt-orbital/umbra/internal/workers"
 )
 
 const (
@@ -66,6 +67,7 @@ type Replica struct {
 	stats atomic.Pointer[Stats]
 
 	watchIndex watchIndex
+	feedScans  workers.Slots[string]
 }
 
 // LeaderView is a Leadership, with a channel that is closed when it is outdated.

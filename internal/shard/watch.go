@@ -17,7 +17,8 @@ const (
 	// pollPause keeps a selective watcher from waking for every entry.
 	pollPause = 5 * time.Millisecond
 	// pollResultBytes is the size at which a result takes no more transactions.
-	pollResultBytes = 256 << 10
+	pollResultBytes    = 256 << 10
+	maxTenantFeedScans = 4
 )
 
 // Poll returns the next committed changes that request selects, or none after
@@ -61,19 +62,8 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 		if err := r.store.WaitUntilAppended(ctx, result.Sequence+1); err != nil {
 			return err
 		}
-		transactions, err := r.store.ReadFeed(ctx, result.Sequence)
-		if err != nil {
+		if err := r.scanFeed(ctx, request, result); err != nil {
 			return err
-		}
-		byteCount := 0
-		for _, transaction := range transactions {
-			result.Sequence = transaction.Sequence
-			if selected := selectRecords(request, transaction); selected != nil {
-				result.Transactions = append(result.Transactions, selected)
-				if byteCount += selected.SizeVT(); byteCount >= pollResultBytes {
-					break
-				}
-			}
 		}
 		if len(result.Transactions) > 0 {
 			return nil
@@ -85,6 +75,33 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 		}
 	}
 	return ctx.Err()
+}
+
+// scanFeed advances result by one read of the feed. Only maxTenantFeedScans of a tenant's
+// watches do so at once, which bounds the CPU time of their filters and the memory of their reads.
+func (r *Replica) scanFeed(ctx context.Context, request *shardpb.WatchRequest, result *shardpb.WatchResult) error {
+	if tenant := request.Tasks.GetTenant(); tenant != "" {
+		release, err := r.feedScans.Acquire(ctx, tenant, maxTenantFeedScans)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	transactions, err := r.store.ReadFeed(ctx, result.Sequence)
+	if err != nil {
+		return err
+	}
+	byteCount := 0
+	for _, transaction := range transactions {
+		result.Sequence = transaction.Sequence
+		if selected := selectRecords(request, transaction); selected != nil {
+			result.Transactions = append(result.Transactions, selected)
+			if byteCount += selected.SizeVT(); byteCount >= pollResultBytes {
+				break
+			}
+		}
+	}
+	return nil
 }
 
 // selectRecords reduces a transaction to the records that request selects, or to nil.

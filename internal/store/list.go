@@ -29,18 +29,21 @@ type Page struct {
 }
 
 func isPageFull(page Page, recordCount, rowCount, byteCount int) bool {
-	return recordCount == page.Size || rowCount == pageRowLimit || byteCount >= pageByteLimit
+	return recordCount == page.Size || rowCount >= pageRowLimit || byteCount >= pageByteLimit
 }
 
 // MatchTask reports whether filter selects task.
 func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
+	// A filter costs nothing on other tenants' tasks.
+	if filter.Tenant != "" && filter.Tenant != task.Tenant {
+		return false
+	}
 	for name, expected := range filter.Labels {
 		if value, found := task.Spec.GetLabels()[name]; !found || value != expected {
 			return false
 		}
 	}
 	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
-		(filter.Tenant == "" || filter.Tenant == task.Tenant) &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
@@ -74,15 +77,16 @@ func (s *Store) listNamedTasks(filter *storepb.TaskFilter, page Page) ([]*ledger
 	requestIDs := slices.Compact(slices.Sorted(slices.Values(filter.RequestIds)))
 	start, _ := slices.BinarySearch(requestIDs, string(page.Token))
 	var tasks []*ledgerpb.Task
-	for _, requestID := range requestIDs[start:] {
-		if len(tasks) == page.Size {
+	byteCount := 0
+	for index, requestID := range requestIDs[start:] {
+		if isPageFull(page, len(tasks), index, byteCount) {
 			return tasks, []byte(requestID), nil
 		}
 		task, err := s.readRequest(RequestKey{filter.Tenant, requestID})
 		if err != nil {
 			return nil, nil, err
 		}
-		if task != nil && MatchTask(filter, task) {
+		if byteCount += task.SizeVT(); task != nil && MatchTask(filter, task) {
 			tasks = append(tasks, task)
 		}
 	}

@@ -40,7 +40,7 @@ func Handshake(ctx context.Context, raw net.Conn, credentials *pki.Credentials, 
 	if err != nil {
 		return nil, fmt.Errorf("handshake with cell %s: %w", targetCell, err)
 	}
-	return connection, nil
+	return credentials.WatchConnection(connection, connection.ConnectionState()), nil
 }
 
 // Accept is the other side of Handshake. After an error raw is closed.
@@ -60,7 +60,7 @@ func Accept(ctx context.Context, raw net.Conn, credentials *pki.Credentials) (ne
 	if err != nil {
 		return nil, Route{}, fmt.Errorf("handshake with %s: %w", raw.RemoteAddr(), err)
 	}
-	return connection, route, nil
+	return credentials.WatchConnection(connection, connection.ConnectionState()), route, nil
 }
 
 // runHandshake runs exchange until ctx ends, and closes raw unless it succeeds.

@@ -1,0 +1,109 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
+	"github.com/kobalt-orbital/umbra/internal/gateway"
+	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/provision"
+)
+
+// newLargeSpec returns a spec with 32 KiB of labels.
+func newLargeSpec() *umbrav1.TaskSpec {
+	spec := newTestSpec(10)
+	spec.Labels = map[string]string{}
+	for index := range 64 {
+		spec.Labels[fmt.Sprintf("%0256d", index)] = strings.Repeat("v", 256)
+	}
+	return spec
+}
+
+func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
+	t.Parallel()
+	const pageBytes = 2 << 20
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	stalled := c.newCaller("tenant")
+	tasks, token := umbrav1.NewTaskServiceClient(stalled.connection), client.NewTokenOption(stalled.token)
+	request := &umbrav1.ListTasksRequest{PageSize: maxPageSize, Filter: &umbrav1.TaskFilter{}}
+	for index := range 100 {
+		request.Filter.RequestIds = append(request.Filter.RequestIds, strconv.Itoa(index))
+		requireValue(tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index), Spec: newLargeSpec()}, token))
+		requireValue(c.tenant.Submit(ctx, strconv.Itoa(index), newLargeSpec()))
+	}
+	// Responses that were read hold nothing.
+	for range gateway.SendBudgetBytes / pageBytes {
+		if page := requireValue(tasks.ListTasks(ctx, request, token)); page.NextPageToken == "" {
+			t.Fatalf("one page has all %d named tasks, expected it to end at %d bytes", len(page.Tasks), pageBytes)
+		}
+	}
+
+	// A small window keeps each response on the server.
+	connection := requireValue(grpc.NewClient("passthrough:///"+c.nodes["s0"].address,
+		append(client.NewDialOptions(pki.NewJoinConfig(string(c.secrets.AuthoritiesPEM()))), grpc.WithInitialWindowSize(64<<10))...))
+	defer connection.Close()
+	unreadCtx, abandonCalls := context.WithCancel(ctx)
+	for range gateway.SendBudgetBytes / pageBytes {
+		stream := requireValue(connection.NewStream(unreadCtx, &grpc.StreamDesc{}, umbrav1.TaskService_ListTasks_FullMethodName, token))
+		requireCode(t, codes.OK, stream.SendMsg(request))
+		requireValue(stream.Header())
+	}
+	requireCode(t, codes.ResourceExhausted, getError(tasks.ListTasks(ctx, request, token)))
+	if body := stalled.callJSON(ctx, umbrav1.TaskService_ListTasks_FullMethodName, false, "{}"); !strings.Contains(body, "resource_exhausted") {
+		t.Errorf("JSON response = %.200s, expected resource_exhausted", body)
+	}
+	requireValue(c.tenant.Tasks.ListTasks(ctx, request))
+
+	abandonCalls()
+	clustertest.WaitUntil(t, "the tenant's budget is free", func() bool { return getError(tasks.ListTasks(ctx, request, token)) == nil })
+}
+
+func TestDecodingErrorDoesNotRepeatLargeField(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, 1, provision.Options{})
+	body := c.newCaller("tenant").callJSON(t.Context(), umbrav1.TaskService_GetTask_FullMethodName, false, `{"`+strings.Repeat("é", 1<<20)+`": 1}`)
+	if len(body) > 2048 || !strings.Contains(body, "invalid_argument") || !strings.Contains(body, "unknown field") {
+		t.Errorf("response has %d bytes, and begins with %.200s; expected a short error about an unknown field", len(body), body)
+	}
+}
+
+func TestRetiredAuthorityLosesItsOpenConnections(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	node := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "offline"}, t.TempDir())
+	connection := requireValue(enroll.DialServer(c.nodes["s0"].address, node, pki.ExpectRole(pki.RoleServer), (&net.Dialer{}).DialContext))
+	defer connection.Close()
+	connection.Connect()
+	clustertest.WaitUntil(t, "the node is connected", func() bool { return connection.GetState() == connectivity.Ready })
+
+	for step := umbrav1.RotationStep_ROTATION_STEP_TRUST; step <= umbrav1.RotationStep_ROTATION_STEP_FINISH; step++ {
+		var response *umbrav1.RotateAuthorityResponse
+		clustertest.WaitUntil(t, step.String()+" succeeds", func() bool {
+			response, _ = c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: step})
+			return response != nil
+		})
+		requireCode(t, codes.OK, os.WriteFile(c.config.CAFile, []byte(response.AuthoritiesPem), 0o600))
+		c.connect()
+	}
+
+	_, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: requireValue(pki.GenerateKey()).PublicDER})
+	if code := status.Code(err); code != codes.Unauthenticated && code != codes.Unavailable {
+		t.Errorf("Renew error = %v, expected a refusal or a closed connection", err)
+	}
+	clustertest.WaitUntil(t, "the server has closed the connection", func() bool { return connection.GetState() != connectivity.Ready })
+}
