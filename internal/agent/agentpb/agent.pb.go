@@ -122,6 +122,8 @@ type SessionRequest struct {
 	// schedule arrives. A registration replaces the cell's earlier stream.
 	Registrations []*ledgerpb.Registration `protobuf:"bytes,2,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	Reports       []*NumberedReport        `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The agent has a SpecCache, so updates may omit a large spec that the stream has carried. Read from the first request only.
+	CachesSpecs   bool `protobuf:"varint,10,opt,name=caches_specs,json=cachesSpecs,proto3" json:"caches_specs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *SessionRequest) GetReports() []*NumberedReport {
 		return x.Reports
 	}
 	return nil
+}
+
+func (x *SessionRequest) GetCachesSpecs() bool {
+	if x != nil {
+		return x.CachesSpecs
+	}
+	return false
 }
 
 type NumberedReport struct {
@@ -765,11 +774,13 @@ const file_agent_agentpb_agent_proto_rawDesc = "" +
 	"\x16LocatePlatformsRequest\x12\x1c\n" +
 	"\tplatforms\x18\x01 \x03(\tR\tplatforms\"1\n" +
 	"\x17LocatePlatformsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\x9f\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xc2\x01\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12@\n" +
 	"\rregistrations\x18\x02 \x03(\v2\x1a.umbra.ledger.RegistrationR\rregistrations\x125\n" +
-	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\"V\n" +
+	"\areports\x18\x03 \x03(\v2\x1b.umbra.agent.NumberedReportR\areports\x12!\n" +
+	"\fcaches_specs\x18\n" +
+	" \x01(\bR\vcachesSpecs\"V\n" +
 	"\x0eNumberedReport\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x06report\x18\x02 \x01(\v2\x14.umbra.ledger.ReportR\x06report\"\xb9\x02\n" +

@@ -63,6 +63,8 @@ type Directory struct {
 	RetiringTokenKey []byte `protobuf:"bytes,31,opt,name=retiring_token_key,json=retiringTokenKey,proto3" json:"retiring_token_key,omitempty"`
 	// From the first rotation on, the public key of generation 0, which identifies the cluster.
 	FirstTokenKey []byte `protobuf:"bytes,32,opt,name=first_token_key,json=firstTokenKey,proto3" json:"first_token_key,omitempty"`
+	// From format_version 2 on, the keys that encrypt tenants' data in the ledger. The last one encrypts new data.
+	SealingKeys   [][]byte `protobuf:"bytes,33,rep,name=sealing_keys,json=sealingKeys,proto3" json:"sealing_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Directory) GetRetiringTokenKey() []byte {
 func (x *Directory) GetFirstTokenKey() []byte {
 	if x != nil {
 		return x.FirstTokenKey
+	}
+	return nil
+}
+
+func (x *Directory) GetSealingKeys() [][]byte {
+	if x != nil {
+		return x.SealingKeys
 	}
 	return nil
 }
@@ -395,7 +404,7 @@ var File_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\x82\t\n" +
+	"%directory/directorypb/directory.proto\x12\x0fumbra.directory\"\xa5\t\n" +
 	"\tDirectory\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
@@ -416,7 +425,8 @@ const file_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0eprevious_slots\x18\x10 \x03(\rR\rpreviousSlots\x120\n" +
 	"\x14token_key_generation\x18\x1e \x01(\rR\x12tokenKeyGeneration\x12,\n" +
 	"\x12retiring_token_key\x18\x1f \x01(\fR\x10retiringTokenKey\x12&\n" +
-	"\x0ffirst_token_key\x18  \x01(\fR\rfirstTokenKey\x1a<\n" +
+	"\x0ffirst_token_key\x18  \x01(\fR\rfirstTokenKey\x12!\n" +
+	"\fsealing_keys\x18! \x03(\fR\vsealingKeys\x1a<\n" +
 	"\x0ePlatformsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +

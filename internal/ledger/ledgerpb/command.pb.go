@@ -55,6 +55,10 @@ const (
 	Refusal_REFUSAL_WRONG_PLATFORM Refusal = 13
 	// The leader's release does not have the command's kind.
 	Refusal_REFUSAL_UNKNOWN_COMMAND Refusal = 14
+	// SubmitCommand.submission_deadline has passed. A new attempt pins the inputs again.
+	Refusal_REFUSAL_PIN_EXPIRED Refusal = 50
+	// The cell is bound to another publisher.
+	Refusal_REFUSAL_WRONG_PUBLISHER Refusal = 51
 )
 
 // Enum value maps for Refusal.
@@ -75,6 +79,8 @@ var (
 		12: "REFUSAL_STORAGE_QUOTA",
 		13: "REFUSAL_WRONG_PLATFORM",
 		14: "REFUSAL_UNKNOWN_COMMAND",
+		50: "REFUSAL_PIN_EXPIRED",
+		51: "REFUSAL_WRONG_PUBLISHER",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -92,6 +98,8 @@ var (
 		"REFUSAL_STORAGE_QUOTA":       12,
 		"REFUSAL_WRONG_PLATFORM":      13,
 		"REFUSAL_UNKNOWN_COMMAND":     14,
+		"REFUSAL_PIN_EXPIRED":         50,
+		"REFUSAL_WRONG_PUBLISHER":     51,
 	}
 )
 
@@ -581,8 +589,10 @@ type SubmitCommand struct {
 	HasOwner bool `protobuf:"varint,7,opt,name=has_owner,json=hasOwner,proto3" json:"has_owner,omitempty"`
 	// Other shards exist, and have not been searched for the request.
 	MayHaveOtherOwner bool `protobuf:"varint,8,opt,name=may_have_other_owner,json=mayHaveOtherOwner,proto3" json:"may_have_other_owner,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, a new request is refused from this time on, because its inputs may no longer be pinned.
+	SubmissionDeadline int64 `protobuf:"varint,50,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SubmitCommand) Reset() {
@@ -669,6 +679,13 @@ func (x *SubmitCommand) GetMayHaveOtherOwner() bool {
 		return x.MayHaveOtherOwner
 	}
 	return false
+}
+
+func (x *SubmitCommand) GetSubmissionDeadline() int64 {
+	if x != nil {
+		return x.SubmissionDeadline
+	}
+	return 0
 }
 
 type ApproveCommand struct {
@@ -992,6 +1009,7 @@ type ArtifactCommand struct {
 	//	*ArtifactCommand_Commit
 	//	*ArtifactCommand_PinUntil
 	//	*ArtifactCommand_Delete
+	//	*ArtifactCommand_Unpin
 	Kind isArtifactCommand_Kind `protobuf_oneof:"kind"`
 	// As AuditRecord.call_id, among the tenant's calls.
 	CallId        uint64 `protobuf:"fixed64,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
@@ -1086,6 +1104,15 @@ func (x *ArtifactCommand) GetDelete() bool {
 	return false
 }
 
+func (x *ArtifactCommand) GetUnpin() *UnpinArtifact {
+	if x != nil {
+		if x, ok := x.Kind.(*ArtifactCommand_Unpin); ok {
+			return x.Unpin
+		}
+	}
+	return nil
+}
+
 func (x *ArtifactCommand) GetCallId() uint64 {
 	if x != nil {
 		return x.CallId
@@ -1116,6 +1143,10 @@ type ArtifactCommand_Delete struct {
 	Delete bool `protobuf:"varint,6,opt,name=delete,proto3,oneof"`
 }
 
+type ArtifactCommand_Unpin struct {
+	Unpin *UnpinArtifact `protobuf:"bytes,50,opt,name=unpin,proto3,oneof"`
+}
+
 func (*ArtifactCommand_Create) isArtifactCommand_Kind() {}
 
 func (*ArtifactCommand_Commit) isArtifactCommand_Kind() {}
@@ -1123,6 +1154,70 @@ func (*ArtifactCommand_Commit) isArtifactCommand_Kind() {}
 func (*ArtifactCommand_PinUntil) isArtifactCommand_Kind() {}
 
 func (*ArtifactCommand_Delete) isArtifactCommand_Kind() {}
+
+func (*ArtifactCommand_Unpin) isArtifactCommand_Kind() {}
+
+// UnpinArtifact lowers Object.pinned_until to what the unfinished tasks need.
+type UnpinArtifact struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PinnedUntil int64                  `protobuf:"varint,1,opt,name=pinned_until,json=pinnedUntil,proto3" json:"pinned_until,omitempty"`
+	// The command is refused unless these still match the object, which a later pin changes.
+	ObjectId           uint64 `protobuf:"varint,2,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	SubmissionDeadline int64  `protobuf:"varint,3,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *UnpinArtifact) Reset() {
+	*x = UnpinArtifact{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnpinArtifact) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnpinArtifact) ProtoMessage() {}
+
+func (x *UnpinArtifact) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnpinArtifact.ProtoReflect.Descriptor instead.
+func (*UnpinArtifact) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnpinArtifact) GetPinnedUntil() int64 {
+	if x != nil {
+		return x.PinnedUntil
+	}
+	return 0
+}
+
+func (x *UnpinArtifact) GetObjectId() uint64 {
+	if x != nil {
+		return x.ObjectId
+	}
+	return 0
+}
+
+func (x *UnpinArtifact) GetSubmissionDeadline() int64 {
+	if x != nil {
+		return x.SubmissionDeadline
+	}
+	return 0
+}
 
 type CreateArtifact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1134,7 +1229,7 @@ type CreateArtifact struct {
 
 func (x *CreateArtifact) Reset() {
 	*x = CreateArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1241,7 @@ func (x *CreateArtifact) String() string {
 func (*CreateArtifact) ProtoMessage() {}
 
 func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1254,7 @@ func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateArtifact.ProtoReflect.Descriptor instead.
 func (*CreateArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateArtifact) GetSizeBytes() int64 {
@@ -1186,7 +1281,7 @@ type CommitArtifact struct {
 
 func (x *CommitArtifact) Reset() {
 	*x = CommitArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1293,7 @@ func (x *CommitArtifact) String() string {
 func (*CommitArtifact) ProtoMessage() {}
 
 func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1306,7 @@ func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArtifact.ProtoReflect.Descriptor instead.
 func (*CommitArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitArtifact) GetContent() *Content {
@@ -1244,7 +1339,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1351,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1364,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1343,7 +1438,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\xd3\x02\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\x84\x03\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1355,7 +1450,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"overflowTo\x88\x01\x01\x12,\n" +
 	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersion\x12\x1b\n" +
 	"\thas_owner\x18\a \x01(\bR\bhasOwner\x12/\n" +
-	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwnerB\r\n" +
+	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwner\x12/\n" +
+	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadlineB\r\n" +
 	"\v_forward_toB\x0e\n" +
 	"\f_overflow_to\"U\n" +
 	"\x0eApproveCommand\x12'\n" +
@@ -1374,16 +1470,21 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x14FinishRestoreCommand\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"D\n" +
 	"\x0fSettingsCommand\x121\n" +
-	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\x87\x02\n" +
+	"\bsettings\x18\x01 \x03(\v2\x15.umbra.ledger.SettingR\bsettings\"\xbc\x02\n" +
 	"\x0fArtifactCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x126\n" +
 	"\x06create\x18\x03 \x01(\v2\x1c.umbra.ledger.CreateArtifactH\x00R\x06create\x126\n" +
 	"\x06commit\x18\x04 \x01(\v2\x1c.umbra.ledger.CommitArtifactH\x00R\x06commit\x12\x1d\n" +
 	"\tpin_until\x18\x05 \x01(\x03H\x00R\bpinUntil\x12\x18\n" +
-	"\x06delete\x18\x06 \x01(\bH\x00R\x06delete\x12\x17\n" +
+	"\x06delete\x18\x06 \x01(\bH\x00R\x06delete\x123\n" +
+	"\x05unpin\x182 \x01(\v2\x1b.umbra.ledger.UnpinArtifactH\x00R\x05unpin\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x06R\x06callIdB\x06\n" +
-	"\x04kind\"G\n" +
+	"\x04kind\"\x80\x01\n" +
+	"\rUnpinArtifact\x12!\n" +
+	"\fpinned_until\x18\x01 \x01(\x03R\vpinnedUntil\x12\x1b\n" +
+	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12/\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"G\n" +
 	"\x0eCreateArtifact\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
@@ -1396,7 +1497,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
 	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated*\x8b\x03\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated*\xc1\x03\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1413,7 +1514,9 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x15REFUSAL_HISTORY_LIMIT\x10\v\x12\x19\n" +
 	"\x15REFUSAL_STORAGE_QUOTA\x10\f\x12\x1a\n" +
 	"\x16REFUSAL_WRONG_PLATFORM\x10\r\x12\x1b\n" +
-	"\x17REFUSAL_UNKNOWN_COMMAND\x10\x0eB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x17REFUSAL_UNKNOWN_COMMAND\x10\x0e\x12\x17\n" +
+	"\x13REFUSAL_PIN_EXPIRED\x102\x12\x1b\n" +
+	"\x17REFUSAL_WRONG_PUBLISHER\x103B:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once
@@ -1428,7 +1531,7 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
@@ -1442,25 +1545,26 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*FinishRestoreCommand)(nil), // 9: umbra.ledger.FinishRestoreCommand
 	(*SettingsCommand)(nil),      // 10: umbra.ledger.SettingsCommand
 	(*ArtifactCommand)(nil),      // 11: umbra.ledger.ArtifactCommand
-	(*CreateArtifact)(nil),       // 12: umbra.ledger.CreateArtifact
-	(*CommitArtifact)(nil),       // 13: umbra.ledger.CommitArtifact
-	(*Result)(nil),               // 14: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 15: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 16: umbra.ledger.Policy
-	(*Quota)(nil),                // 17: umbra.ledger.Quota
-	(*Registration)(nil),         // 18: umbra.ledger.Registration
-	(*Report)(nil),               // 19: umbra.ledger.Report
-	(*Spec)(nil),                 // 20: umbra.ledger.Spec
-	(*Telemetry)(nil),            // 21: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 22: umbra.ledger.LimitStep
-	(*Setting)(nil),              // 23: umbra.ledger.Setting
-	(*Content)(nil),              // 24: umbra.ledger.Content
-	(*Receipt)(nil),              // 25: umbra.ledger.Receipt
-	(*Task)(nil),                 // 26: umbra.ledger.Task
-	(*Object)(nil),               // 27: umbra.ledger.Object
+	(*UnpinArtifact)(nil),        // 12: umbra.ledger.UnpinArtifact
+	(*CreateArtifact)(nil),       // 13: umbra.ledger.CreateArtifact
+	(*CommitArtifact)(nil),       // 14: umbra.ledger.CommitArtifact
+	(*Result)(nil),               // 15: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 16: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 17: umbra.ledger.Policy
+	(*Quota)(nil),                // 18: umbra.ledger.Quota
+	(*Registration)(nil),         // 19: umbra.ledger.Registration
+	(*Report)(nil),               // 20: umbra.ledger.Report
+	(*Spec)(nil),                 // 21: umbra.ledger.Spec
+	(*Telemetry)(nil),            // 22: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 23: umbra.ledger.LimitStep
+	(*Setting)(nil),              // 24: umbra.ledger.Setting
+	(*Content)(nil),              // 25: umbra.ledger.Content
+	(*Receipt)(nil),              // 26: umbra.ledger.Receipt
+	(*Task)(nil),                 // 27: umbra.ledger.Task
+	(*Object)(nil),               // 28: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	15, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	16, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
 	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
 	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
@@ -1469,32 +1573,33 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	5,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
 	6,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
 	8,  // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	16, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	17, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	17, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	18, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
 	10, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	18, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	19, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	19, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	20, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
 	11, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
 	9,  // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
 	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	20, // 17: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	21, // 17: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
 	3,  // 18: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
 	7,  // 19: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	21, // 20: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	22, // 21: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	23, // 22: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	12, // 23: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	13, // 24: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	24, // 25: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	25, // 26: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 27: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	26, // 28: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	27, // 29: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 20: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	23, // 21: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	24, // 22: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	13, // 23: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	14, // 24: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	12, // 25: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	25, // 26: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	26, // 27: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 28: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	27, // 29: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	28, // 30: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1528,6 +1633,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*ArtifactCommand_Commit)(nil),
 		(*ArtifactCommand_PinUntil)(nil),
 		(*ArtifactCommand_Delete)(nil),
+		(*ArtifactCommand_Unpin)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1535,7 +1641,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

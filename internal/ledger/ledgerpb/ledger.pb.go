@@ -368,8 +368,10 @@ type Spec struct {
 	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
 	// Positive exactly if stop_signal is set.
 	StopGracePeriod int64 `protobuf:"varint,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, it holds the values of exec.env, which has placeholders in their stead.
+	SealedEnv     *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Spec) Reset() {
@@ -563,6 +565,67 @@ func (x *Spec) GetStopGracePeriod() int64 {
 	return 0
 }
 
+func (x *Spec) GetSealedEnv() *Ciphertext {
+	if x != nil {
+		return x.SealedEnv
+	}
+	return nil
+}
+
+// Ciphertext is tenant data that is encrypted with one of the directory's sealing keys.
+type Ciphertext struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An index in Directory.sealing_keys.
+	KeyIndex      uint32 `protobuf:"varint,1,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
+	Data          []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ciphertext) Reset() {
+	*x = Ciphertext{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ciphertext) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ciphertext) ProtoMessage() {}
+
+func (x *Ciphertext) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
+func (*Ciphertext) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Ciphertext) GetKeyIndex() uint32 {
+	if x != nil {
+		return x.KeyIndex
+	}
+	return 0
+}
+
+func (x *Ciphertext) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Input is an artifact that was pinned at submission.
 type Input struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -575,7 +638,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +650,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +663,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Input) GetArtifact() string {
@@ -637,7 +700,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +712,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +725,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Segment) GetStart() int64 {
@@ -742,7 +805,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +817,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +830,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetId() uint64 {
@@ -988,7 +1051,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1063,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1076,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -1067,7 +1130,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1142,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1155,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1205,7 +1268,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +1280,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +1293,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1272,7 +1335,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1347,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1360,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -1359,7 +1422,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1434,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1447,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -1454,7 +1517,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1529,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1542,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1569,14 +1632,16 @@ type Object struct {
 	Digest    string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
 	CreatedAt int64  `protobuf:"varint,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// Removes the record.
-	Deleted       bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// A submission that has pinned the artifact may be decided until this time.
+	SubmissionDeadline int64 `protobuf:"varint,50,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1653,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1666,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Object) GetId() uint64 {
@@ -1681,6 +1746,13 @@ func (x *Object) GetDeleted() bool {
 	return false
 }
 
+func (x *Object) GetSubmissionDeadline() int64 {
+	if x != nil {
+		return x.SubmissionDeadline
+	}
+	return 0
+}
+
 // Replica designates a cell as a holder of an object.
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1702,7 +1774,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1786,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,7 +1799,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Replica) GetCell() string {
@@ -1804,7 +1876,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1888,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1901,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Cell) GetName() string {
@@ -1943,7 +2015,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2027,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2040,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2003,7 +2075,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2087,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2100,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2066,7 +2138,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2150,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2163,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Agent) GetAddress() string {
@@ -2161,15 +2233,19 @@ type Telemetry struct {
 	InEclipse               bool                   `protobuf:"varint,13,opt,name=in_eclipse,json=inEclipse,proto3" json:"in_eclipse,omitempty"`
 	// The parts of power_limit and heat_limit that were not observed, but taken from
 	// a forecast step that began while the publication was in transit.
-	AssumedPower  int64 `protobuf:"varint,20,opt,name=assumed_power,json=assumedPower,proto3" json:"assumed_power,omitempty"`
-	AssumedHeat   int64 `protobuf:"varint,21,opt,name=assumed_heat,json=assumedHeat,proto3" json:"assumed_heat,omitempty"`
+	AssumedPower int64 `protobuf:"varint,20,opt,name=assumed_power,json=assumedPower,proto3" json:"assumed_power,omitempty"`
+	AssumedHeat  int64 `protobuf:"varint,21,opt,name=assumed_heat,json=assumedHeat,proto3" json:"assumed_heat,omitempty"`
+	// The role and name of the publisher to which the cell is bound; empty if it is bound to none.
+	Publisher string `protobuf:"bytes,50,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	// Counts the handovers to a publisher whose incarnation may be lower. It precedes the incarnation in the order.
+	HandoverCount uint64 `protobuf:"varint,51,opt,name=handover_count,json=handoverCount,proto3" json:"handover_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2257,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2270,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -2302,6 +2378,20 @@ func (x *Telemetry) GetAssumedHeat() int64 {
 	return 0
 }
 
+func (x *Telemetry) GetPublisher() string {
+	if x != nil {
+		return x.Publisher
+	}
+	return ""
+}
+
+func (x *Telemetry) GetHandoverCount() uint64 {
+	if x != nil {
+		return x.HandoverCount
+	}
+	return 0
+}
+
 // LimitStep holds from start until the next step.
 type LimitStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2314,7 +2404,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2416,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2429,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -2391,7 +2481,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2493,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2506,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -2508,7 +2598,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2520,7 +2610,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,7 +2623,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Quota) GetTenant() string {
@@ -2606,7 +2696,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2708,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2721,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Setting) GetKey() string {
@@ -2669,7 +2759,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2771,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2784,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -2741,7 +2831,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
-	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\x9d\a\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\xd6\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -2768,10 +2858,16 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
 	"\vstop_signal\x18\x16 \x01(\tR\n" +
 	"stopSignal\x12*\n" +
-	"\x11stop_grace_period\x18\x17 \x01(\x03R\x0fstopGracePeriod\x1a9\n" +
+	"\x11stop_grace_period\x18\x17 \x01(\x03R\x0fstopGracePeriod\x127\n" +
+	"\n" +
+	"sealed_env\x182 \x01(\v2\x18.umbra.ledger.CiphertextR\tsealedEnv\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"V\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
+	"\n" +
+	"Ciphertext\x12\x1b\n" +
+	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1d\n" +
@@ -2882,7 +2978,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
-	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xe2\x02\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\x93\x03\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -2897,7 +2993,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"created_at\x18\n" +
 	" \x01(\x03R\tcreatedAt\x12\x18\n" +
-	"\adeleted\x18\v \x01(\bR\adeleted\"\xa9\x01\n" +
+	"\adeleted\x18\v \x01(\bR\adeleted\x12/\n" +
+	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\"\xa9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -2942,7 +3039,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
 	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
-	"sensorLost\"\xa6\x04\n" +
+	"sensorLost\"\xeb\x04\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -2966,7 +3063,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"in_eclipse\x18\r \x01(\bR\tinEclipse\x12#\n" +
 	"\rassumed_power\x18\x14 \x01(\x03R\fassumedPower\x12!\n" +
-	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\"K\n" +
+	"\fassumed_heat\x18\x15 \x01(\x03R\vassumedHeat\x12\x1c\n" +
+	"\tpublisher\x182 \x01(\tR\tpublisher\x12%\n" +
+	"\x0ehandover_count\x183 \x01(\x04R\rhandoverCount\"K\n" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
@@ -3034,90 +3133,92 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Status)(0),            // 0: umbra.ledger.Status
 	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
 	(Liveness)(0),          // 2: umbra.ledger.Liveness
 	(*Transaction)(nil),    // 3: umbra.ledger.Transaction
 	(*Spec)(nil),           // 4: umbra.ledger.Spec
-	(*Input)(nil),          // 5: umbra.ledger.Input
-	(*Segment)(nil),        // 6: umbra.ledger.Segment
-	(*Task)(nil),           // 7: umbra.ledger.Task
-	(*Restart)(nil),        // 8: umbra.ledger.Restart
-	(*Decision)(nil),       // 9: umbra.ledger.Decision
-	(*DecisionChange)(nil), // 10: umbra.ledger.DecisionChange
-	(*Content)(nil),        // 11: umbra.ledger.Content
-	(*Checkpoint)(nil),     // 12: umbra.ledger.Checkpoint
-	(*Move)(nil),           // 13: umbra.ledger.Move
-	(*Object)(nil),         // 14: umbra.ledger.Object
-	(*Replica)(nil),        // 15: umbra.ledger.Replica
-	(*Cell)(nil),           // 16: umbra.ledger.Cell
-	(*Quarantine)(nil),     // 17: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil), // 18: umbra.ledger.DuplicateAgent
-	(*Agent)(nil),          // 19: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 20: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 21: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 22: umbra.ledger.Policy
-	(*Quota)(nil),          // 23: umbra.ledger.Quota
-	(*Setting)(nil),        // 24: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 25: umbra.ledger.AuditRecord
-	nil,                    // 26: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 27: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 28: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0), // 29: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),        // 30: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 31: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 32: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 33: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 34: umbra.v1.Output
+	(*Ciphertext)(nil),     // 5: umbra.ledger.Ciphertext
+	(*Input)(nil),          // 6: umbra.ledger.Input
+	(*Segment)(nil),        // 7: umbra.ledger.Segment
+	(*Task)(nil),           // 8: umbra.ledger.Task
+	(*Restart)(nil),        // 9: umbra.ledger.Restart
+	(*Decision)(nil),       // 10: umbra.ledger.Decision
+	(*DecisionChange)(nil), // 11: umbra.ledger.DecisionChange
+	(*Content)(nil),        // 12: umbra.ledger.Content
+	(*Checkpoint)(nil),     // 13: umbra.ledger.Checkpoint
+	(*Move)(nil),           // 14: umbra.ledger.Move
+	(*Object)(nil),         // 15: umbra.ledger.Object
+	(*Replica)(nil),        // 16: umbra.ledger.Replica
+	(*Cell)(nil),           // 17: umbra.ledger.Cell
+	(*Quarantine)(nil),     // 18: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil), // 19: umbra.ledger.DuplicateAgent
+	(*Agent)(nil),          // 20: umbra.ledger.Agent
+	(*Telemetry)(nil),      // 21: umbra.ledger.Telemetry
+	(*LimitStep)(nil),      // 22: umbra.ledger.LimitStep
+	(*Policy)(nil),         // 23: umbra.ledger.Policy
+	(*Quota)(nil),          // 24: umbra.ledger.Quota
+	(*Setting)(nil),        // 25: umbra.ledger.Setting
+	(*AuditRecord)(nil),    // 26: umbra.ledger.AuditRecord
+	nil,                    // 27: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),       // 28: umbra.v1.Priority
+	(*v1.ExecJob)(nil),     // 29: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0), // 30: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),        // 31: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 32: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 33: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 34: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 35: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	7,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	16, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	14, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	23, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	24, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	22, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	25, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	27, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	26, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	5,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	28, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	29, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	4,  // 12: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	0,  // 13: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	9,  // 14: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	6,  // 15: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	12, // 16: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	13, // 17: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	8,  // 18: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	30, // 19: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	31, // 20: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	32, // 21: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	10, // 22: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	33, // 23: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	11, // 24: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	34, // 25: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	6,  // 26: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	31, // 27: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	11, // 28: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	15, // 29: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	19, // 30: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 31: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	20, // 32: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	21, // 33: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 34: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	17, // 35: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	18, // 36: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	19, // 37: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	23, // 38: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	23, // 39: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	17, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	15, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	24, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	25, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	23, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	26, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	28, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	27, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	6,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	29, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	30, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	5,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	4,  // 13: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	0,  // 14: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	10, // 15: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	7,  // 16: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	13, // 17: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	14, // 18: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	9,  // 19: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	31, // 20: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	32, // 21: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	33, // 22: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	11, // 23: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	34, // 24: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	12, // 25: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	35, // 26: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	7,  // 27: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	32, // 28: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	12, // 29: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	16, // 30: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	20, // 31: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 32: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	21, // 33: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	22, // 34: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 35: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	18, // 36: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	19, // 37: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	20, // 38: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	24, // 39: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	24, // 40: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -3125,14 +3226,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[4].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

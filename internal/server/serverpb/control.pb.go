@@ -77,9 +77,11 @@ type GetStatusResponse struct {
 	// field is set only if this server is the ready leader.
 	Shards []*v1.ShardStatus `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	// The last renewal check of each node that has made one here, this server included.
-	Renewals      []*Renewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Renewals []*Renewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
+	// The newest version of the directory that the server's release knows. Release 0.1.0 leaves it 0.
+	MaxFormatVersion uint32 `protobuf:"varint,10,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -131,6 +133,13 @@ func (x *GetStatusResponse) GetRenewals() []*Renewal {
 		return x.Renewals
 	}
 	return nil
+}
+
+func (x *GetStatusResponse) GetMaxFormatVersion() uint32 {
+	if x != nil {
+		return x.MaxFormatVersion
+	}
+	return 0
 }
 
 type Renewal struct {
@@ -500,11 +509,13 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a%directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xa5\x01\n" +
+	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xd3\x01\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\x06server\x18\x01 \x01(\v2\x16.umbra.v1.ServerStatusR\x06server\x12-\n" +
 	"\x06shards\x18\x02 \x03(\v2\x15.umbra.v1.ShardStatusR\x06shards\x121\n" +
-	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\"c\n" +
+	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\x12,\n" +
+	"\x12max_format_version\x18\n" +
+	" \x01(\rR\x10maxFormatVersion\"c\n" +
 	"\aRenewal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\tR\x05cells\x12.\n" +

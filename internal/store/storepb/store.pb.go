@@ -447,6 +447,7 @@ type TaskFilter struct {
 	Cell            string                 `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	RequestIds      []string               `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	RequestIdPrefix string                 `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	HasInputs       bool                   `protobuf:"varint,8,opt,name=has_inputs,json=hasInputs,proto3" json:"has_inputs,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -530,6 +531,13 @@ func (x *TaskFilter) GetRequestIdPrefix() string {
 	return ""
 }
 
+func (x *TaskFilter) GetHasInputs() bool {
+	if x != nil {
+		return x.HasInputs
+	}
+	return false
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -569,7 +577,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xde\x02\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xfd\x02\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -579,7 +587,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
 	"requestIds\x12*\n" +
-	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x1a9\n" +
+	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x12\x1d\n" +
+	"\n" +
+	"has_inputs\x18\b \x01(\bR\thasInputs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"
