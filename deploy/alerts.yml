@@ -71,6 +71,20 @@ groups:
         annotations:
           summary: "{{ $value }} cells have no connected agent."
           runbook: docs/monitoring.md#umbracellssilent
+      - alert: UmbraCellsQuarantined
+        expr: sum(umbra_fleet_cells{state="quarantined"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} cells are connected, but their disks, transfers or jobs fail."
+          runbook: docs/monitoring.md#umbracellsquarantined
+      - alert: UmbraDuplicateAgent
+        expr: sum(umbra_fleet_duplicate_agent_cells) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A second agent process uses the credentials of {{ $value }} cells."
+          runbook: docs/monitoring.md#umbraduplicateagent
       - alert: UmbraTelemetryStale
         expr: sum(umbra_fleet_stale_telemetry_cells) > 0
         for: 2m

@@ -44,6 +44,8 @@ tests:
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="0.25"}', values: 0+1000x70}
       - {series: 'umbra_api_call_duration_seconds_bucket{method="/umbra.v1.TaskService/SubmitTask", le="+Inf"}', values: 0+1000x70}
       - {series: 'umbra_fleet_cells{shard="0", state="lost"}', values: 1x70}
+      - {series: 'umbra_fleet_cells{shard="0", state="quarantined"}', values: 1x70}
+      - {series: 'umbra_fleet_duplicate_agent_cells{shard="0"}', values: 1x70}
       - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 16x70}
       - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 1x70}
       - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x70}
@@ -61,6 +63,8 @@ tests:
           - {labels: '{alertname="UmbraSubmissionsSlow", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraOverloaded", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraCellsSilent", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraCellsQuarantined", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraDuplicateAgent", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraTelemetryStale", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraSafetyShareUnmet", severity="critical"}', value: 1}
           - {labels: '{alertname="UmbraCertificateExpiring", severity="warning"}', value: 1}

@@ -50,6 +50,12 @@ func describeConditions(cell *umbrav1.Cell) string {
 	if cell.SensorLost {
 		conditions = append(conditions, "no sensor")
 	}
+	if cell.QuarantineReason != "" {
+		conditions = append(conditions, cell.QuarantineReason)
+	}
+	if cell.DuplicateAgent != "" {
+		conditions = append(conditions, "duplicate agent: "+cell.DuplicateAgent)
+	}
 	if cell.MissingCopyCount > 0 {
 		conditions = append(conditions, fmt.Sprintf("missing copies: %d", cell.MissingCopyCount))
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -68,6 +69,7 @@ func formatReplicas(shard *umbrav1.ShardStatus) string {
 			{replica.Learner, "learner"},
 			{!slices.Contains(shard.DesiredReplicas, replica.Server), "leaving"},
 			{replica.Standing == "active" && !replica.ClockTrusted, "clock is wrong"},
+			{replica.ClockStepSeconds != 0, fmt.Sprintf("clock has stepped by %+.0f s", replica.ClockStepSeconds)},
 			{replica.Standing == "active" && !replica.DiskHealthy, "disk is failing"},
 		} {
 			if note.applies {

@@ -9,6 +9,9 @@ const (
 	maxClockRoundTrip = time.Second
 	// maxSlewPerTick is how fast trusted time follows a small correction of the wall clock.
 	maxSlewPerTick = TickInterval / 10
+	// A step of a majority's wall clocks reaches trusted time once it has lasted for as long as it is
+	// large, or for maxStepDelay. A wrong step forward would expire every deadline that it passes.
+	maxStepDelay = 15 * time.Second
 )
 
 // Instant is one reading of a server's clocks.
@@ -18,6 +21,8 @@ type Instant struct {
 	WallUnixNanoseconds int64
 }
 
+func (i Instant) getWallOrigin() int64 { return i.WallUnixNanoseconds - int64(i.Monotonic) }
+
 // clockMonitor derives trusted time from the monotonic clock.
 //
 // A wall clock is represented by its origin: the wall time at which this replica's
@@ -25,11 +30,28 @@ type Instant struct {
 // peer's recent sample can judge a jump of the local clock at once. Trusted time uses
 // the last local origin that a majority agreed with, so no jump reaches it unchecked.
 type clockMonitor struct {
-	origin int64
+	// previousOrigin is the origin before the last step. A return to it needs no delay.
+	origin, previousOrigin int64
+	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
+	step, steppedAt time.Duration
 	// isVouched says that a majority has agreed with origin and none has disagreed since.
 	isVouched bool
-	// isTrusted says that the wall clock also still agrees with origin.
+	// isTrusted says that the wall clock also still agrees with origin, or has stepped with the majority.
 	isTrusted bool
+}
+
+// measureStep returns the wall clock with wallOrigin minus trusted time, or 0 if the two agree.
+func (c *clockMonitor) measureStep(wallOrigin int64) time.Duration {
+	if step := time.Duration(wallOrigin - c.origin); c.origin != 0 && step.Abs() > maxClockOffset {
+		return step
+	}
+	return 0
+}
+
+// isStepRecent reports whether the present step may still be an error that is about to be corrected.
+func (c *clockMonitor) isStepRecent(now Instant) bool {
+	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
+	return c.step != 0 && !isReturn && now.Monotonic-c.steppedAt < min(c.step.Abs(), maxStepDelay)
 }
 
 // clockSample bounds a peer's origin; the bounds differ by the round trip.
@@ -49,34 +71,49 @@ func (s clockSample) agreesWith(origin int64) bool {
 }
 
 func (n *Node) checkClock(now Instant) {
-	clock, origin := &n.clock, now.WallUnixNanoseconds-int64(now.Monotonic)
+	clock, origin := &n.clock, now.getWallOrigin()
+	step := clock.measureStep(origin)
+	if (step - clock.step).Abs() > maxClockOffset {
+		clock.steppedAt = now.Monotonic
+	}
+	clock.step = step
 	voters := n.newestMembership.GetVoters()
-	var agreeingCount, disagreeingCount int
+	// steppedCount is the part of agreeingCount whose trusted time has not followed the wall clock either.
+	// If that is a minority, it is this replica's monotonic clock that is wrong, as after a suspension of its host.
+	var agreeingCount, steppedCount, disagreeingCount int
 	for _, name := range voters {
-		switch sample := n.peers.getPeer(name).clock; {
+		switch peer := n.peers.getPeer(name); {
 		case name == n.name:
-			agreeingCount++
-		case sample == clockSample{} || now.Monotonic-sample.takenAt > peerTimeout:
-		case sample.agreesWith(origin):
-			agreeingCount++
-		default:
+			agreeingCount, steppedCount = agreeingCount+1, steppedCount+1
+		case peer.clock == clockSample{} || now.Monotonic-peer.clock.takenAt > peerTimeout:
+		case !peer.clock.agreesWith(origin):
 			disagreeingCount++
+		case peer.pong.GetClockStepNanoseconds() != 0:
+			agreeingCount, steppedCount = agreeingCount+1, steppedCount+1
+		default:
+			agreeingCount++
 		}
 	}
 	drift := time.Duration(origin - clock.origin)
-	isContinuous := clock.isVouched && drift.Abs() <= maxClockOffset
+	isTrusted := clock.isVouched && step == 0
 	switch majority := computeMajority(len(voters)); {
-	case agreeingCount >= majority && isContinuous:
+	case agreeingCount >= majority && isTrusted:
 		clock.origin += int64(max(-maxSlewPerTick, min(drift, maxSlewPerTick)))
+	case steppedCount >= majority && clock.isStepRecent(now):
+		clock.isVouched, isTrusted = true, true
 	case agreeingCount >= majority:
-		clock.origin, clock.isVouched, isContinuous = origin, true, true
+		if step != 0 {
+			clock.previousOrigin, clock.step = clock.origin, 0
+			n.logger.Warn("trusted time follows a step of the majority's wall clocks", "step", step)
+		}
+		clock.origin, clock.isVouched, isTrusted = origin, true, true
 	case disagreeingCount >= majority:
-		clock.isVouched, isContinuous = false, false
+		clock.isVouched, isTrusted = false, false
 	}
-	if clock.isTrusted && !isContinuous {
+	if clock.isTrusted && !isTrusted {
 		n.logger.Error("the wall clock disagrees with the majority", "drift", drift, "disagreeing_count", disagreeingCount)
 	}
-	clock.isTrusted = isContinuous
+	clock.isTrusted = isTrusted
 }
 
 // Now returns the time that a majority has vouched for. On a ready leader it is always

@@ -93,19 +93,21 @@ func (n *Node) sendPings() {
 }
 
 func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consensuspb.Ping) {
+	now := n.config.Clock()
 	pong := &consensuspb.Pong{
-		PingIncarnation:     request.GetIncarnation(),
-		PingSequence:        ping.GetSequence(),
-		PingSentNanoseconds: ping.GetSentNanoseconds(),
-		Term:                n.state.Term,
-		LastIndex:           n.last.Index,
-		LastTerm:            n.last.Term,
-		Leading:             n.isLeader(),
-		WallUnixNanoseconds: n.config.Clock().WallUnixNanoseconds,
-		ClockTrusted:        n.clock.isTrusted,
-		DiskHealthy:         n.isDiskHealthy(),
-		Membership:          n.newestMembership,
-		WriteNanoseconds:    int64(n.writes.recentDuration),
+		PingIncarnation:      request.GetIncarnation(),
+		PingSequence:         ping.GetSequence(),
+		PingSentNanoseconds:  ping.GetSentNanoseconds(),
+		Term:                 n.state.Term,
+		LastIndex:            n.last.Index,
+		LastTerm:             n.last.Term,
+		Leading:              n.isLeader(),
+		WallUnixNanoseconds:  now.WallUnixNanoseconds,
+		ClockStepNanoseconds: int64(n.clock.measureStep(now.getWallOrigin())),
+		ClockTrusted:         n.clock.isTrusted,
+		DiskHealthy:          n.isDiskHealthy(),
+		Membership:           n.newestMembership,
+		WriteNanoseconds:     int64(n.writes.recentDuration),
 	}
 	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
 		// Whatever a leader has not yet synced, it appended in its own term.

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // Standing is a replica's progress through the restart rule (see recovery.go).
 type Standing uint8
 
@@ -56,6 +58,8 @@ type MemberStatus struct {
 	LastIndex    uint64
 	ClockTrusted bool
 	DiskHealthy  bool
+	// ClockStep is the member's wall clock minus its trusted time, or 0 if the two agree.
+	ClockStep time.Duration
 }
 
 // Leader returns the known leader, or an empty string.
@@ -85,9 +89,11 @@ func (n *Node) getMemberStatus(name string) MemberStatus {
 	if peer := n.peers.getPeer(name); name == n.name {
 		status.Standing, status.LastIndex = n.recovery.standing, n.last.Index
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
+		status.ClockStep = n.clock.step
 	} else if n.isReachable(peer) {
 		status.Standing, status.LastIndex = peer.getStanding(), peer.pong.GetLastIndex()
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
+		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
 	}
 	return status
 }

@@ -34,10 +34,19 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		Incarnation:          cell.Incarnation,
 		StorageBytes:         cell.Agent.GetStorageBytes(),
 		SensorLost:           cell.Agent.GetSensorLost(),
+		QuarantineReason:     cell.Quarantine.GetReason(),
+		DuplicateAgent:       describeDuplicate(cell.DuplicateAgent),
 		ExecUnavailable:      cell.Agent.GetExecUnavailable(),
 		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
 		PublicationSequence:  telemetry.GetSequence(),
 	}
+}
+
+func describeDuplicate(duplicate *ledgerpb.DuplicateAgent) string {
+	if duplicate == nil {
+		return ""
+	}
+	return fmt.Sprintf("address=%s disk_id=%d", duplicate.Agent.GetAddress(), duplicate.Agent.GetDiskId())
 }
 
 // ToAPILimits returns a timeline of the cell's limits, without reservations.
@@ -91,6 +100,8 @@ func findLimit(cell *ledgerpb.Cell, time int64) *ledgerpb.LimitStep {
 
 func computeCellState(cell *ledgerpb.Cell) umbrav1.CellState {
 	switch {
+	case ledger.IsQuarantined(cell) && cell.Liveness != ledgerpb.Liveness_LIVENESS_UNREACHABLE && !cell.Deleted:
+		return umbrav1.CellState_CELL_STATE_QUARANTINED
 	case cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST || cell.Deleted:
 		return umbrav1.CellState_CELL_STATE_LOST
 	case cell.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE:

@@ -39,6 +39,7 @@ func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatu
 			shardStatus.Replicas = append(shardStatus.Replicas, &umbrav1.ReplicaStatus{
 				Server: member.Name, Learner: member.Learner, Standing: member.Standing.String(),
 				LastIndex: member.LastIndex, ClockTrusted: member.ClockTrusted, DiskHealthy: member.DiskHealthy,
+				ClockStepSeconds: member.ClockStep.Seconds(),
 			})
 		}
 		response.Shards = append(response.Shards, shardStatus)

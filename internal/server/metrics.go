@@ -97,6 +97,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 			memberGauges.write("umbra_replica_active", "1 if the replica is a voter that has caught up.", countTrue(!member.Learner && member.Standing == consensus.StandingActive))
 			if member.Standing != consensus.StandingUnknown {
 				memberGauges.write("umbra_replica_clock_trusted", "1 if the replica's clock agrees with a majority.", countTrue(member.ClockTrusted))
+				memberGauges.write("umbra_replica_clock_step_seconds", "The replica's wall clock minus the time that the shard uses.", member.ClockStep.Seconds())
 				memberGauges.write("umbra_replica_disk_healthy", "1 if the replica's disk syncs in time.", countTrue(member.DiskHealthy))
 			}
 		}
@@ -105,14 +106,15 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 }
 
 func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
-	var stateCounts [umbrav1.CellState_CELL_STATE_LOST + 1]float64
-	var alarmCount, staleCount, sensorlessCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
+	var stateCounts [umbrav1.CellState_CELL_STATE_QUARANTINED + 1]float64
+	var alarmCount, staleCount, sensorlessCount, duplicatedCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
 	if c.queryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
 			cell := convert.SummarizeCell(summary, shard, page.Time, false)
 			stateCounts[cell.State]++
 			missingCopyCount += float64(cell.MissingCopyCount)
 			sensorlessCount += countTrue(cell.SensorLost)
+			duplicatedCount += countTrue(cell.DuplicateAgent != "")
 			alarmCount, staleCount, jobCount = alarmCount+countTrue(cell.SafetyAlarm), staleCount+countTrue(cell.TelemetryStale), jobCount+float64(cell.JobCount)
 			limitWatts, reservedWatts = limitWatts+cell.PowerLimitWatts, reservedWatts+cell.ReservedPowerWatts
 		}
@@ -125,6 +127,7 @@ func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	gauges.write("umbra_fleet_safety_alarm_cells", "Cells with a limit below the safety share.", alarmCount)
 	gauges.write("umbra_fleet_stale_telemetry_cells", "Cells on the fallback limits.", staleCount)
 	gauges.write("umbra_fleet_sensor_lost_cells", "Cells whose agent has no sensor.", sensorlessCount)
+	gauges.write("umbra_fleet_duplicate_agent_cells", "Cells that a second agent process keeps registering.", duplicatedCount)
 	gauges.write("umbra_fleet_missing_copies", "Copies that repairs and moves have yet to make.", missingCopyCount)
 	gauges.write("umbra_fleet_jobs", "Started jobs.", jobCount)
 	gauges.write("umbra_fleet_power_limit_watts", "Sum of the cells' power limits.", limitWatts)

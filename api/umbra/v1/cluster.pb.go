@@ -461,12 +461,14 @@ type ReplicaStatus struct {
 	Server  string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
 	Learner bool                   `protobuf:"varint,2,opt,name=learner,proto3" json:"learner,omitempty"`
 	// "active", "catching up", "probing" or "unreachable".
-	Standing      string `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	ClockTrusted  bool   `protobuf:"varint,5,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
-	DiskHealthy   bool   `protobuf:"varint,6,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Standing     string `protobuf:"bytes,3,opt,name=standing,proto3" json:"standing,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	ClockTrusted bool   `protobuf:"varint,5,opt,name=clock_trusted,json=clockTrusted,proto3" json:"clock_trusted,omitempty"`
+	DiskHealthy  bool   `protobuf:"varint,6,opt,name=disk_healthy,json=diskHealthy,proto3" json:"disk_healthy,omitempty"`
+	// The server's wall clock minus the time that the shard uses, or 0 if the two agree.
+	ClockStepSeconds float64 `protobuf:"fixed64,7,opt,name=clock_step_seconds,json=clockStepSeconds,proto3" json:"clock_step_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -539,6 +541,13 @@ func (x *ReplicaStatus) GetDiskHealthy() bool {
 		return x.DiskHealthy
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetClockStepSeconds() float64 {
+	if x != nil {
+		return x.ClockStepSeconds
+	}
+	return 0
 }
 
 type CheckRestartRequest struct {
@@ -1807,7 +1816,7 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"slot_count\x18\t \x01(\rR\tslotCount\x12.\n" +
 	"\x13incoming_slot_count\x18\n" +
-	" \x01(\rR\x11incomingSlotCount\"\xc4\x01\n" +
+	" \x01(\rR\x11incomingSlotCount\"\xf2\x01\n" +
 	"\rReplicaStatus\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x18\n" +
 	"\alearner\x18\x02 \x01(\bR\alearner\x12\x1a\n" +
@@ -1815,7 +1824,8 @@ const file_umbra_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rclock_trusted\x18\x05 \x01(\bR\fclockTrusted\x12!\n" +
-	"\fdisk_healthy\x18\x06 \x01(\bR\vdiskHealthy\"-\n" +
+	"\fdisk_healthy\x18\x06 \x01(\bR\vdiskHealthy\x12,\n" +
+	"\x12clock_step_seconds\x18\a \x01(\x01R\x10clockStepSeconds\"-\n" +
 	"\x13CheckRestartRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\"\x16\n" +
 	"\x14CheckRestartResponse\"I\n" +

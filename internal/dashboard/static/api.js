@@ -43,7 +43,7 @@ export async function listTasks(filter, count, pageToken = "") {
 }
 
 // The values of CellState, by number.
-const CELL_STATES = ["UNSPECIFIED", "READY", "DRAINING", "DEGRADED", "UNREACHABLE", "LOST"];
+const CELL_STATES = ["UNSPECIFIED", "READY", "DRAINING", "DEGRADED", "UNREACHABLE", "LOST", "QUARANTINED"];
 
 export async function getFleet() {
   const { time, columns, rows } = await fetchJSON("fleet.json");

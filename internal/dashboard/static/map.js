@@ -4,7 +4,7 @@
 import { createElement, formatRoute, updateChildren } from "./dom.js";
 import { formatBudget, formatCount, formatEnum } from "./format.js";
 
-const HEALTH_COLORS = { DRAINING: "#b79cff", DEGRADED: "#f2c14e", UNREACHABLE: "#ff9fb8", LOST: "#ff5252" };
+const HEALTH_COLORS = { DRAINING: "#b79cff", DEGRADED: "#f2c14e", UNREACHABLE: "#ff9fb8", LOST: "#ff5252", QUARANTINED: "#ff8c42" };
 const READY_COLOR = "#2f8f6d", SUNLIT_COLOR = "#e9d9a4", ECLIPSE_COLOR = "#39457a";
 const TARGET_HEIGHT = 430, MAX_PITCH = 40, MIN_PITCH = 3, MIN_LABELED_PITCH = 10, SHADE_COUNT = 20;
 
