@@ -2,6 +2,8 @@ package agent
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -50,9 +52,9 @@ func newMetrics(a *agent) (*metrics, error) {
 	return m, err
 }
 
-// listEnumCounters returns one counter for each value of an enum that counts from 0 without gaps.
+// listEnumCounters returns one counter for each value of an enum, indexed by value. A gap in the values is nil.
 func listEnumCounters(vector *prometheus.CounterVec, names map[int32]string, prefix string) []prometheus.Counter {
-	counters := make([]prometheus.Counter, len(names))
+	counters := make([]prometheus.Counter, 1+slices.Max(slices.Collect(maps.Keys(names))))
 	for value, name := range names {
 		counters[value] = vector.WithLabelValues(strings.ToLower(strings.TrimPrefix(name, prefix)))
 	}
