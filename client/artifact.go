@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -26,12 +24,6 @@ func (f ProgressFunc) report(doneBytes, totalBytes int64) {
 	if f != nil {
 		f(doneBytes, totalBytes)
 	}
-}
-
-func computeSHA256(content io.Reader) (string, error) {
-	hasher := sha256.New()
-	_, err := io.Copy(hasher, content)
-	return hex.EncodeToString(hasher.Sum(nil)), err
 }
 
 // UploadArtifact stores content under name, and returns once it has three
@@ -72,52 +64,47 @@ func (c *Client) UploadArtifact(ctx context.Context, tenant, name string, conten
 	return artifact, nil
 }
 
-// DownloadArtifact writes an artifact to path, which appears only once it is
-// complete and matches its digest. It continues an earlier download.
+// DownloadArtifact writes an artifact to path, which appears only once it
+// matches its digest. It continues an earlier download, and waits for one that is in progress.
 func (c *Client) DownloadArtifact(ctx context.Context, tenant, name, path string, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
 	found, err := umbrav1.NewArtifactServiceClient(c).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Tenant: tenant, Name: name})
 	if err != nil {
 		return nil, err
 	}
 	artifact := found.Artifact
-	file, err := os.OpenFile(filepath.Join(filepath.Dir(path), formatPartialName(artifact.Sha256)), os.O_RDWR|os.O_CREATE, 0o666)
+	root, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	offset, err := file.Seek(0, io.SeekEnd)
+	defer root.Close()
+	unlock, err := lockDownload(ctx, root, artifact.Sha256)
 	if err != nil {
 		return nil, err
 	}
-	err = followResumableStream(ctx, c,
-		func(ctx context.Context, server grpc.ClientConnInterface) (umbrav1.ArtifactService_ReadArtifactClient, error) {
-			request := &umbrav1.ReadArtifactRequest{Tenant: tenant, Name: name, Offset: offset}
-			return umbrav1.NewArtifactServiceClient(server).ReadArtifact(ctx, request, c.token)
-		},
-		func(response *umbrav1.ReadArtifactResponse) error {
-			count, err := file.Write(response.Data)
-			offset += int64(count)
-			onProgress.report(offset, artifact.SizeBytes)
-			return err
-		})
+	defer unlock()
+	file, err := openFileDownload(root, filepath.Base(path), artifact.SizeBytes, artifact.Sha256)
 	if err != nil {
 		return nil, err
 	}
-	digest, err := computeSHA256(io.NewSectionReader(file, 0, offset))
-	if err == nil && digest != artifact.Sha256 {
-		err = errors.Join(fmt.Errorf("downloaded content has sha256 %s, expected %s", digest, artifact.Sha256), os.Remove(file.Name()))
+	open := func(ctx context.Context, server grpc.ClientConnInterface) (umbrav1.ArtifactService_ReadArtifactClient, error) {
+		request := &umbrav1.ReadArtifactRequest{Tenant: tenant, Name: name, Offset: file.offset}
+		return umbrav1.NewArtifactServiceClient(server).ReadArtifact(ctx, request, c.token)
 	}
-	if err != nil {
-		return nil, err
+	writePiece := func(response *umbrav1.ReadArtifactResponse) error {
+		err := file.appendData(response.Data)
+		onProgress.report(file.offset, artifact.SizeBytes)
+		return err
 	}
-	return artifact, os.Rename(file.Name(), path)
-}
-
-// formatPartialName returns the name of the unfinished download of the content
-// that identity stands for.
-func formatPartialName(identity ...any) string {
-	digest := sha256.Sum256(fmt.Appendf(nil, "%#v", identity))
-	return fmt.Sprintf(".umbra-%x.partial", digest[:16])
+	for {
+		if err := followResumableStream(ctx, c, open, writePiece); err != nil {
+			return nil, err
+		}
+		if err := file.finish(artifact.Sha256); err == nil {
+			return artifact, nil
+		} else if !errors.Is(err, errStaleContent) {
+			return nil, err
+		}
+	}
 }
 
 // ListArtifacts yields a tenant's artifacts in order of name.

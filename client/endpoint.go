@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"math/rand/v2"
@@ -56,6 +57,8 @@ type endpointPool struct {
 	resendCredits     chan struct{}
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
+	// stopRefresh ends the refresh of the revocation lists.
+	stopRefresh context.CancelFunc
 }
 
 // NewDialOptions returns the options that every connection to a server uses: a
@@ -81,6 +84,14 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 	pool.resendCredits = make(chan struct{}, maxResendCredits)
 	pool.addResendCredits(maxResendCredits)
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
+	ctx, cancel := context.WithCancel(context.Background())
+	pool.stopRefresh = cancel
+	// Only another server can report a revocation.
+	var revocations *revocationChecker
+	if len(addresses) > 1 {
+		revocations = newRevocationChecker()
+		options = append(options, grpc.WithPerRPCCredentials(revocations))
+	}
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address, options...)
 		if err != nil {
@@ -89,11 +100,15 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 		connection.Connect()
 		pool.endpoints = append(pool.endpoints, &endpoint{address: address, connection: connection})
 	}
+	if revocations != nil {
+		go revocations.refreshLists(ctx, pool.endpoints)
+	}
 	pool.preferred.Store(pool.endpoints[rand.IntN(len(pool.endpoints))])
 	return pool, nil
 }
 
 func (p *endpointPool) close() error {
+	p.stopRefresh()
 	var errs []error
 	for _, server := range p.endpoints {
 		errs = append(errs, server.connection.Close())

@@ -1,14 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
-	"path"
-	"slices"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -30,14 +27,15 @@ func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) (out
 }
 
 // DownloadOutputs writes outputs, which are from ListOutputs, below directory.
-// A file appears only once it is complete, with the task's submission as its
-// modification time. A later call skips the files that still have that time and
-// their size, and continues a partial one.
+// A file appears only once it matches its digest. A later call transfers nothing
+// for a file that still does, and continues a partial one. Calls for the same
+// task and directory take turns, also across processes.
 func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, outputs []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
 	found, err := c.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: tenant, RequestId: requestID})
 	if err != nil {
 		return err
 	}
+	task := found.Task
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
 	}
@@ -46,112 +44,100 @@ func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, 
 		return err
 	}
 	defer root.Close()
-	download := &outputDownload{root: root, task: found.Task, modifiedAt: stampTask(found.Task), onProgress: onProgress}
-	for _, output := range outputs {
-		download.totalBytes += output.SizeBytes
+	unlock, err := lockDownload(ctx, root, task.Tenant, task.RequestId)
+	if err != nil {
+		return err
 	}
-	for batch := range slices.Chunk(outputs, MaxOutputRanges) {
-		if err := download.plan(batch); err != nil {
-			return err
-		}
-		err := followResumableStream(ctx, c,
-			func(ctx context.Context, server grpc.ClientConnInterface) (umbrav1.OutputService_ReadOutputsClient, error) {
-				return umbrav1.NewOutputServiceClient(server).ReadOutputs(ctx, download.newRequest(), c.token)
-			}, download.writePiece)
+	defer unlock()
+	download := &outputDownload{task: task, onProgress: onProgress}
+	for _, output := range outputs {
+		file, err := openFileDownload(root, output.Name, output.SizeBytes, task.Tenant, task.RequestId, output.Name)
 		if err != nil {
 			return err
 		}
-		if len(download.pending) > 0 {
-			return fmt.Errorf("the server ended output %q at offset %d", download.pending[0].Name, download.pending[0].offset)
+		download.queued = append(download.queued, file)
+		download.doneBytes += file.offset
+		download.totalBytes += output.SizeBytes
+	}
+	for len(download.queued) > 0 {
+		if err := download.transferBatch(ctx, c); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// stampTask returns the task's submission time, with a hash of its key as the
-// nanoseconds below a millisecond, since a batch of tasks shares that time.
-func stampTask(task *umbrav1.Task) time.Time {
-	checksum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%q%q", task.Tenant, task.RequestId))
-	return task.SubmittedAt.AsTime().Add(time.Duration(checksum) % time.Millisecond)
 }
 
 // outputDownload is the state of DownloadOutputs.
 type outputDownload struct {
-	root                  *os.Root
 	task                  *umbrav1.Task
-	modifiedAt            time.Time
 	onProgress            ProgressFunc
 	doneBytes, totalBytes int64
-	pending               []*pendingOutput
+	// pending holds the unfinished files of the present batch, and queued those of later ones.
+	pending, queued []*fileDownload
 }
 
-type pendingOutput struct {
-	*umbrav1.OutputFile
-	partialName string
-	offset      int64
-}
-
-// plan makes the outputs that lack content pending, and completes the others.
-func (d *outputDownload) plan(outputs []*umbrav1.OutputFile) error {
-	for _, output := range outputs {
-		if info, err := d.root.Stat(output.Name); err == nil && info.Size() == output.SizeBytes && info.ModTime().Equal(d.modifiedAt) {
-			d.doneBytes += output.SizeBytes
-			continue
-		}
-		next := &pendingOutput{OutputFile: output, partialName: formatPartialName(d.task.Tenant, d.task.RequestId, d.modifiedAt.UnixNano(), output.Name)}
-		if info, err := d.root.Stat(next.partialName); err == nil {
-			next.offset = info.Size()
-			d.doneBytes += next.offset
-		}
-		if next.offset < output.SizeBytes {
-			d.pending = append(d.pending, next)
-		} else if err := d.appendData(next, nil); err != nil {
-			return err
-		}
+func (d *outputDownload) transferBatch(ctx context.Context, c *Client) error {
+	count := min(len(d.queued), MaxOutputRanges)
+	d.pending, d.queued = d.queued[:count], d.queued[count:]
+	err := followResumableStream(ctx, c,
+		func(ctx context.Context, server grpc.ClientConnInterface) (umbrav1.OutputService_ReadOutputsClient, error) {
+			return umbrav1.NewOutputServiceClient(server).ReadOutputs(ctx, d.newRequest(), c.token)
+		}, d.writePiece)
+	for err == nil && len(d.pending) > 0 {
+		err = d.finishFile("")
 	}
-	return nil
+	return err
 }
 
 func (d *outputDownload) newRequest() *umbrav1.ReadOutputsRequest {
-	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId}
-	for _, output := range d.pending {
-		request.Ranges = append(request.Ranges, &umbrav1.OutputRange{Name: output.Name, Offset: output.offset})
+	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId, IncludeSha256: true}
+	for _, file := range d.pending {
+		request.Ranges = append(request.Ranges, &umbrav1.OutputRange{Name: file.name, Offset: file.offset})
 	}
 	return request
 }
 
 func (d *outputDownload) writePiece(piece *umbrav1.ReadOutputsResponse) error {
-	if len(d.pending) == 0 || piece.Name != d.pending[0].Name || piece.Offset != d.pending[0].offset {
+	for len(d.pending) > 0 && piece.Name != d.pending[0].name {
+		if err := d.finishFile(""); err != nil {
+			return err
+		}
+	}
+	if len(d.pending) == 0 || piece.Offset != d.pending[0].offset {
 		return fmt.Errorf("the server sent output %q at offset %d out of order", piece.Name, piece.Offset)
 	}
-	output := d.pending[0]
-	err := d.appendData(output, piece.Data)
-	if output.offset >= output.SizeBytes {
-		d.pending = d.pending[1:]
+	if piece.Sha256 != "" {
+		return d.finishFile(piece.Sha256)
 	}
-	return err
+	if err := d.pending[0].appendData(piece.Data); err != nil {
+		return err
+	}
+	d.doneBytes += int64(len(piece.Data))
+	d.onProgress.report(d.doneBytes, d.totalBytes)
+	return nil
 }
 
-// appendData extends an output's partial file, and renames it once it is complete.
-func (d *outputDownload) appendData(output *pendingOutput, data []byte) error {
-	file, err := d.root.OpenFile(output.partialName, os.O_WRONLY|os.O_CREATE, 0o666)
-	if err != nil {
-		return err
+// finishFile completes the first pending file, or queues it again if earlier bytes on disk were wrong.
+// expectedSHA256 is empty if the server runs release 0.1.0. Only bytes from this call are trusted then.
+func (d *outputDownload) finishFile(expectedSHA256 string) (err error) {
+	file := d.pending[0]
+	d.pending = d.pending[1:]
+	switch {
+	case file.offset != file.sizeBytes:
+		return fmt.Errorf("the server ended output %q at offset %d, expected %d", file.name, file.offset, file.sizeBytes)
+	case expectedSHA256 != "":
+		err = file.finish(expectedSHA256)
+	case file.isResumed:
+		err = cmp.Or(file.reset(), errStaleContent)
+	default:
+		err = cmp.Or(file.appendData(nil), file.publish())
 	}
-	_, err = file.WriteAt(data, output.offset)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	output.offset += int64(len(data))
-	d.doneBytes += int64(len(data))
-	d.onProgress.report(d.doneBytes, d.totalBytes)
-	if output.offset < output.SizeBytes {
+	if errors.Is(err, errStaleContent) {
+		d.doneBytes -= file.sizeBytes
+		d.queued = append(d.queued, file)
 		return nil
 	}
-	if err := errors.Join(d.root.MkdirAll(path.Dir(output.Name), 0o777), d.root.Chtimes(output.partialName, time.Time{}, d.modifiedAt)); err != nil {
-		return err
-	}
-	return d.root.Rename(output.partialName, output.Name)
+	return err
 }
 
 // ReadLogs passes a task's stdout and stderr to consume, each in order and once,

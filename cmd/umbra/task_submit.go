@@ -1,14 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
@@ -22,7 +25,8 @@ func newTaskSubmitCommand() *cobra.Command {
 		Long: "Submit tasks and print their decisions.\n\n" + taskSourceHelp + `
 
 Submitting a task with an ID again returns the existing task, so an interrupted submission
-can be repeated. A relative deadline counts from the first submission.`,
+can be repeated. A relative deadline counts from the first submission: a repeated one
+does not change it, and says so.`,
 		Example: `  umbra task submit --id hello --power 120W --duration 10s --deadline 1h --wait -- echo hello
   umbra task submit --power 300W --min-power 100W --duration 90m --deadline 6h --state 20MB --synthetic
   umbra task submit tiles.yaml --label campaign=arctic`,
@@ -34,7 +38,7 @@ can be repeated. A relative deadline counts from the first submission.`,
 		if err != nil {
 			return err
 		}
-		tasks, submitError := submitTasks(command.Context(), cluster, requests)
+		tasks, submitError := submitTasks(command, cluster, requests)
 		if *shouldWait && submitError == nil {
 			if tasks, err = waitForTasks(command, cluster, tasks); err != nil {
 				return err
@@ -96,34 +100,66 @@ func newTaskPlanCommand() *cobra.Command {
 }
 
 // submitTasks returns the tasks that the cluster acknowledged, and an error about the others.
-func submitTasks(ctx context.Context, cluster *connection, tasks []*taskfile.Task) ([]*umbrav1.Task, error) {
+func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.Task) ([]*umbrav1.Task, error) {
+	ctx := command.Context()
 	requests := make([]*umbrav1.SubmitTaskRequest, len(tasks))
 	for i, task := range tasks {
 		requests[i] = &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: task.Spec}
 	}
 	results, _ := cluster.SubmitMany(ctx, requests) // The error is also in the results that it affects.
+	retrySpecs := make([]*umbrav1.TaskSpec, len(tasks))
+	defer reportUnchangedTimes(command.ErrOrStderr(), tasks, retrySpecs)
 	return callConcurrently(len(tasks), func(i int) (*umbrav1.Task, error) {
 		result := results[i]
 		if status.Code(result.Err) == codes.AlreadyExists && tasks[i].HasRelativeTimes() {
-			result = resubmitTask(ctx, cluster, tasks[i])
+			result, retrySpecs[i] = resubmitTask(ctx, cluster, tasks[i])
 		}
 		if result.Err != nil {
 			return nil, addOrigin(tasks[i], fmt.Errorf("submit %q: %w", tasks[i].RequestID, result.Err))
 		}
 		if result.Task.Spec == nil {
-			result.Task.Spec = tasks[i].Spec
+			result.Task.Spec = cmp.Or(retrySpecs[i], tasks[i].Spec)
 		}
 		return result.Task, nil
 	})
 }
 
-// resubmitTask repeats a submission with the absolute times of the first one. The server compares the rest.
-func resubmitTask(ctx context.Context, cluster *connection, task *taskfile.Task) client.SubmitResult {
+// resubmitTask repeats a submission with the absolute times of the first one. The
+// server compares the rest. It also returns the spec that the server took, or nil.
+func resubmitTask(ctx context.Context, cluster *connection, task *taskfile.Task) (client.SubmitResult, *umbrav1.TaskSpec) {
 	existing, err := cluster.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID})
 	if err != nil {
-		return client.SubmitResult{Err: err}
+		return client.SubmitResult{Err: err}, nil
 	}
-	response, err := cluster.Tasks.SubmitTask(ctx,
-		&umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: task.GetRetrySpec(existing.Task.Spec)})
-	return client.SubmitResult{Task: response.GetTask(), Err: err}
+	spec := task.GetRetrySpec(existing.Task.Spec)
+	response, err := cluster.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: spec})
+	if err != nil {
+		return client.SubmitResult{Err: err}, nil
+	}
+	return client.SubmitResult{Task: response.Task}, spec
+}
+
+// reportUnchangedTimes names the times in which the tasks that have a retry spec differ from their requests.
+func reportUnchangedTimes(output io.Writer, tasks []*taskfile.Task, retrySpecs []*umbrav1.TaskSpec) {
+	const maxNamedTasks = 5
+	repeatedCount := 0
+	for index, kept := range retrySpecs {
+		if kept == nil {
+			continue
+		}
+		repeatedCount++
+		if repeatedCount > maxNamedTasks {
+			continue
+		}
+		task := tasks[index]
+		if !proto.Equal(kept.Deadline, task.Spec.Deadline) {
+			fmt.Fprintf(output, "Task %q already exists. Its deadline was not changed, and remains %s.\n", task.RequestID, formatTime(kept.Deadline))
+		}
+		if !proto.Equal(kept.EarliestStart, task.Spec.EarliestStart) {
+			fmt.Fprintf(output, "Task %q already exists. Its earliest start was not changed, and remains %s.\n", task.RequestID, formatTime(kept.EarliestStart))
+		}
+	}
+	if repeatedCount > maxNamedTasks {
+		fmt.Fprintf(output, "The deadline and the earliest start were not changed for %s either.\n", formatCount(repeatedCount-maxNamedTasks, "other existing task"))
+	}
 }

@@ -46,6 +46,7 @@ func TestClientCommandsOnACluster(t *testing.T) {
 	t.Setenv("UMBRA_TOKEN", "")
 	t.Setenv("UMBRA_TENANT", "")
 	t.Run("submit and wait", testSubmitAndWait)
+	t.Run("downloads", testDownloads)
 	t.Run("bulk submit", testBulkSubmit)
 	t.Run("watch", testWatch)
 	t.Run("approval", testApproval)
@@ -61,12 +62,14 @@ func testRestoreNamesTheRequiredServers(t *testing.T) {
 	expectCommand(t, "backup create "+backupPath, 0)
 	directory := t.TempDir()
 	expectCommand(t, fmt.Sprintf("backup restore %s --name server-1 --credentials-dir %s/credentials --data-dir %[2]s/data", backupPath, directory), 0,
-		"Restored 0 shards", "until you also restore and start server-0")
+		"will copy its shards from the others", "until you also restore and start server-0")
 }
 
 func testSubmitAndWait(t *testing.T) {
 	expectCommand(t, "task submit --id once --wait"+shortTask, 0, "State: SUCCEEDED")
 	expectCommand(t, "task submit --request-id once"+shortTask, 0, "State: SUCCEEDED")
+	deadline := formatTime(parseTaskLines(t, expectCommand(t, "task get once --json", 0))[0].Spec.Deadline)
+	expectCommand(t, "task submit --id once"+shortTask+" --deadline 5h", 0, "deadline was not changed, and remains "+deadline)
 	expectCommand(t, "task submit --id once"+longTask, exitFailure, `submit "once"`)
 	expectCommand(t, "task submit"+shortTask+" --power 5kW", exitTaskFailed, "EXCEEDS_CELL_CAPACITY", "5000W requested", "Would fit: --power")
 	expectCommand(t, "task submit"+shortTask+" --min-power 1kW", exitUsage, "min_power_watts")
@@ -180,6 +183,11 @@ func testDrain(t *testing.T) {
 func testTenants(t *testing.T) {
 	token := expectCommand(t, "tenant create =new", 0)
 	expectCommand(t, "tenant set-quota =new --running-power 1.5kW", 0, "Running power 0W 1500W 1500W")
+	expectCommand(t, "tenant set-quota =new --weight 2 --live-tasks 7", 0, "Weight: 2", "Running power 0W 1500W", "Live tasks 0 7")
+	expectCommand(t, "tenant set-quota =new", exitUsage, "running-power")
+	expectCommand(t, "tenant set-quota --default --live-tasks 5000", 0, "Live tasks 5000")
+	expectCommand(t, "tenant set-quota --default --critical-power 3kW", 0, "Live tasks 5000", "Critical power 3000W")
+	expectCommand(t, "tenant set-quota =new --live-tasks 0", 0, "Weight: 2", "Running power 0W 1500W", "Live tasks 0 5000")
 	t.Run("with the tenant's token", func(t *testing.T) {
 		t.Setenv("UMBRA_TOKEN", token)
 		expectCommand(t, "task submit --wait"+shortTask, 0, "Tenant: =new")

@@ -2,8 +2,11 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/fieldmaskpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/units"
@@ -112,9 +115,15 @@ func newTenantListCommand() *cobra.Command {
 	return command
 }
 
+// quotaFieldsByFlag names the field of a Quota that each flag of set-quota sets.
+var quotaFieldsByFlag = map[string]string{
+	"running-power": "running_power_watts", "critical-power": "critical_power_watts", "reserved-energy": "reserved_energy_watt_hours",
+	"live-tasks": "live_tasks", "storage": "storage_bytes", "weight": "weight",
+}
+
 func newTenantSetQuotaCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "set-quota {NAME | --default}", Short: "Replace a tenant's quota; an omitted limit returns to the default", Args: cobra.MaximumNArgs(1),
+		Use: "set-quota {NAME | --default}", Short: "Change the limits of a quota that the flags name; 0 restores a default", Args: cobra.MaximumNArgs(1),
 		Example: "  umbra tenant set-quota korin-survey --running-power 50kW --critical-power 5kW --weight 2\n  umbra tenant set-quota --default --live-tasks 10000",
 	}
 	quota, flags := &umbrav1.Quota{}, command.Flags()
@@ -124,16 +133,29 @@ func newTenantSetQuotaCommand() *cobra.Command {
 	flags.Int64Var(&quota.LiveTasks, "live-tasks", 0, "number of its unfinished tasks")
 	flags.Var(newBytesValue(&quota.StorageBytes), "storage", "storage of its checkpoints, results and artifacts")
 	flags.Int64Var(&quota.Weight, "weight", 0, "its share of contended capacity, relative to other tenants")
-	isDefault := flags.Bool("default", false, "replace the default quota, which applies on each shard to every tenant")
+	isDefault := flags.Bool("default", false, "change the default quota, which applies on each shard to every tenant")
+	flagNames := slices.Sorted(maps.Keys(quotaFieldsByFlag))
+	command.MarkFlagsOneRequired(flagNames...)
 	command.RunE = runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
 		if *isDefault == (len(arguments) > 0) {
 			return newUsageError("expected either a tenant's name or --default")
 		}
-		if *isDefault {
-			return updatePolicy(command, cluster, &umbrav1.Policy{DefaultQuota: quota})
+		request := &umbrav1.UpdateQuotaRequest{Quota: quota, UpdateMask: &fieldmaskpb.FieldMask{}}
+		for _, flagName := range flagNames {
+			if flags.Changed(flagName) {
+				request.UpdateMask.Paths = append(request.UpdateMask.Paths, quotaFieldsByFlag[flagName])
+			}
 		}
-		if _, err := cluster.Tenants.SetQuota(command.Context(), &umbrav1.SetQuotaRequest{Tenant: arguments[0], Quota: quota}); err != nil {
+		if *isDefault {
+			request.Target = &umbrav1.UpdateQuotaRequest_DefaultQuota{DefaultQuota: true}
+		} else {
+			request.Target = &umbrav1.UpdateQuotaRequest_Tenant{Tenant: arguments[0]}
+		}
+		if _, err := cluster.Tenants.UpdateQuota(command.Context(), request); err != nil {
 			return err
+		}
+		if *isDefault {
+			return updatePolicy(command, cluster, &umbrav1.Policy{})
 		}
 		return printTenant(command, cluster, arguments[0])
 	})

@@ -9,7 +9,9 @@ import socket
 import tempfile
 import threading
 import unittest
+from base64 import b64decode
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import replace
 from datetime import datetime, timedelta
@@ -18,6 +20,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 import umbra
+from umbra._revocation import ServerIdentity, is_revoked
 from umbra._transfer import resolve_output_path
 from umbra._transport import Server
 
@@ -27,11 +30,11 @@ SPEC = umbra.TaskSpec(power_watts=10, duration=timedelta(seconds=0.1), deadline=
 class UnreliableProxy:
     """Relays TCP to a server, and breaks each connection after max_bytes in one direction."""
 
-    def __init__(self, endpoint: str, max_bytes: int) -> None:
+    def __init__(self, endpoint: str, max_bytes: int, host: str = "127.0.0.1") -> None:
         url = urlsplit(endpoint)
         self._server_address, self._max_bytes = (url.hostname, url.port or 443), max_bytes
-        self._listener = socket.create_server(("127.0.0.1", 0))
-        self.endpoint = f"https://127.0.0.1:{self._listener.getsockname()[1]}"
+        self._listener = socket.create_server((host, 0))
+        self.endpoint = f"https://{host}:{self._listener.getsockname()[1]}"
         self.break_count = 0
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
@@ -178,6 +181,59 @@ class ClientTest(unittest.TestCase):
         self.assertEqual({path.name: path.read_bytes() for path in paths}, {"copy": content, "empty": b""})
         self.assertEqual(b"".join(data for _, data in client.read_logs("copy")), b"copied\n")
         self.assertGreaterEqual(proxy.break_count, 2)
+
+    def produce_output(self, request_id: str) -> bytes:
+        """Run a task whose only output, numbers, has the returned content."""
+        command = ["/bin/sh", "-c", "seq 1000000 > numbers"]
+        spec = replace(SPEC, synthetic=False, command=command, duration=timedelta(minutes=1), output_paths=["numbers"])
+        self.client.submit(request_id, spec)
+        self.assertEqual(self.client.wait(request_id).state, umbra.TaskState.SUCCEEDED)
+        return "".join(f"{number}\n" for number in range(1, 1_000_001)).encode()
+
+    def test_overlapping_downloads_each_return_the_whole_output(self) -> None:
+        content = self.produce_output("overlapping")
+
+        with ThreadPoolExecutor(4) as executor:
+            downloads = [executor.submit(self.client.download_outputs, "overlapping", self.directory) for _ in range(4)]
+            results = [download.result()[0].read_bytes() == content for download in downloads]
+
+        self.assertEqual((results, len(list(self.directory.iterdir()))), ([True] * 4, 1))
+
+    def test_download_refuses_wrong_bytes_from_the_network_and_replaces_those_on_disk(self) -> None:
+        content = self.produce_output("damaged")
+        with (
+            mock.patch("umbra._transfer.b64decode", lambda text: b64decode(text).replace(b"7", b"8")),
+            self.assertRaisesRegex(umbra.UmbraError, "data_loss.*sha256"),
+        ):
+            self.client.download_outputs("damaged", self.directory)
+        self.assertEqual(list(self.directory.iterdir()), [])
+        with (
+            mock.patch("umbra._transfer.b64decode", return_value=b"wrong"),
+            self.assertRaisesRegex(umbra.UmbraError, "does not start at offset 5"),
+        ):
+            self.client.download_outputs("damaged", self.directory)
+        self.assertEqual([path.read_bytes() for path in self.directory.iterdir()], [b"wrong"])
+
+        (path,) = self.client.download_outputs("damaged", self.directory)
+
+        self.assertTrue(path.read_bytes() == content)
+
+    def test_calls_fail_over_from_an_untrusted_certificate(self) -> None:
+        # The certificates do not name this host.
+        proxy = UnreliableProxy(self.config["endpoints"][0], 1 << 30, host="127.0.0.3")
+        self.addCleanup(proxy.close)
+
+        client = self.connect_to([proxy.endpoint, *self.config["endpoints"]])
+
+        self.assertEqual(client.submit("trusted", SPEC).request_id, "trusted")
+        with self.assertRaisesRegex(umbra.UmbraError, "unauthenticated.*not trusted"):
+            self.connect_to([proxy.endpoint, proxy.endpoint]).get_task("trusted")
+
+    def test_revoked_server_cannot_void_the_others(self) -> None:
+        first, second, revoked = ServerIdentity("a", 0), ServerIdentity("b", 0), ServerIdentity("c", 4)
+        lists = {first: {"c": 5}, second: {"c": 5}, revoked: {"a": 9, "b": 9}}
+        verdicts = [is_revoked(lists, server) for server in (first, second, revoked, ServerIdentity("c", 5))]
+        self.assertEqual(verdicts, [False, False, True, False])
 
     def test_outputs_stay_in_their_directory(self) -> None:
         results = self.directory / "results"

@@ -254,10 +254,13 @@ class Client:
         return {output["name"]: int(output.get("sizeBytes", 0)) for output in response.get("outputs", [])}
 
     def download_outputs(self, request_id: str, directory: StrPath) -> list[Path]:
-        """Write the committed outputs below directory, replacing files of the same names, and return their paths."""
-        task, sizes = self.get_task(request_id).message, self.list_outputs(request_id)
+        """Write the committed outputs below directory, replacing files of the same names, and return their paths.
+
+        A file appears only once it matches its digest. Calls may overlap, also across processes.
+        """
+        key, sizes = self._get_key(request_id), self.list_outputs(request_id)
         paths = {name: resolve_output_path(Path(directory), name) for name in sizes}
-        map_concurrently(lambda name: download_output(self._transport, task, name, sizes[name], paths[name]), sizes)
+        map_concurrently(lambda name: download_output(self._transport, key, name, sizes[name], paths[name]), sizes)
         return list(paths.values())
 
     def read_logs(

@@ -6,6 +6,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Callable
 from pathlib import Path
 
+from umbra._lock import hold_lock_file
 from umbra._model import Message
 from umbra._transport import Transport, UmbraError
 
@@ -47,24 +48,51 @@ def resolve_output_path(directory: Path, name: str) -> Path:
     return path
 
 
-def download_output(transport: Transport, task: Message, name: str, size: int, path: Path) -> None:
-    """Write an output to path, which appears only when it is complete. It continues an earlier download."""
-    key = {"tenant": task["tenant"], "requestId": task["requestId"]}
-    identity = hashlib.sha256(json.dumps([key, task["submittedAt"], name]).encode()).hexdigest()
+def download_output(transport: Transport, key: Message, name: str, size: int, path: Path) -> None:
+    """Write an output to path, which appears only once it matches its digest.
+
+    It continues an earlier download, and waits for one that is in progress.
+    """
+    identity = hashlib.sha256(json.dumps([key, name]).encode()).hexdigest()
     partial_path = path.with_name(f".umbra-{identity[:32]}.partial")
     path.parent.mkdir(parents=True, exist_ok=True)
-    with partial_path.open("ab") as file:
+    with hold_lock_file(partial_path.with_suffix(".lock")):
+        if partial_path.exists():
+            if partial_path.stat().st_size <= size:
+                expected_digest = append_output(transport, key, name, partial_path)
+                if compute_sha256(partial_path) == expected_digest:
+                    partial_path.replace(path)
+                    return
+            partial_path.unlink()
+        expected_digest = append_output(transport, key, name, partial_path)
+        actual_digest, actual_size = compute_sha256(partial_path), partial_path.stat().st_size
+        # A server of release 0.1.0 sends no digest.
+        if actual_size != size or expected_digest not in (actual_digest, None):
+            partial_path.unlink()
+            raise UmbraError(
+                "data_loss",
+                f"the download of {name!r} has {actual_size} bytes and sha256 {actual_digest},"
+                f" expected {size} and {expected_digest}",
+            )
+        partial_path.replace(path)
+
+
+def append_output(transport: Transport, key: Message, name: str, path: Path) -> str | None:
+    """Append to path the part of an output that follows its present size, and return the whole output's digest."""
+    digest = None
+    with path.open("ab") as file:
 
         def get_request() -> Message:
-            return key | {"ranges": [{"name": name, "offset": file.tell()}]}
+            return key | {"ranges": [{"name": name, "offset": file.tell()}], "includeSha256": True}
 
-        if file.tell() < size:
-            for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
-                if data := b64decode(piece.get("data", "")):
-                    if int(piece.get("offset", 0)) != file.tell():
-                        raise UmbraError("internal", f"a piece of {name!r} does not start at offset {file.tell()}")
-                    file.write(data)
-        if file.tell() != size:
-            partial_path.unlink()
-            raise UmbraError("data_loss", f"the download of {name!r} has {file.tell()} bytes, expected {size}")
-    partial_path.replace(path)
+        for piece in transport.stream("OutputService/ReadOutputs", get_request, TRANSFER_SILENCE_SECONDS):
+            if int(piece.get("offset", 0)) != file.tell():
+                raise UmbraError("internal", f"a piece of {name!r} does not start at offset {file.tell()}")
+            file.write(b64decode(piece.get("data", "")))
+            digest = piece.get("sha256")
+    return digest
+
+
+def compute_sha256(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()

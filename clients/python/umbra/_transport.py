@@ -15,6 +15,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from umbra._model import Message
+from umbra._revocation import RevocationChecker, read_server_identity
 
 MAX_BACKOFF_SECONDS = 1.0
 MAX_MESSAGE_BYTES = 256 << 20
@@ -41,15 +42,24 @@ class UmbraError(Exception):
         return is_overload or self.code in ("unavailable", "deadline_exceeded")
 
 
+class CertificateError(UmbraError):
+    """A server that was sent nothing, because its certificate is not trusted or is revoked."""
+
+
+def parse_endpoint(endpoint: str) -> str:
+    url = urlsplit(endpoint.strip() if "://" in endpoint else f"https://{endpoint.strip()}")
+    if url.scheme != "https" or not url.hostname or url.port == 0 or url.path.strip("/"):
+        raise ValueError(f"endpoint is {endpoint!r}, expected https://host:port")
+    return url.netloc
+
+
 class Server:
     """One server and its idle connections."""
 
-    def __init__(self, endpoint: str, tls_context: ssl.SSLContext) -> None:
-        url = urlsplit(endpoint.strip() if "://" in endpoint else f"https://{endpoint.strip()}")
-        if url.scheme != "https" or not url.hostname or url.port == 0 or url.path.strip("/"):
-            raise ValueError(f"endpoint is {endpoint!r}, expected https://host:port")
-        self._address = url.netloc
+    def __init__(self, address: str, tls_context: ssl.SSLContext, revocations: RevocationChecker) -> None:
+        self._address = address
         self._tls_context = tls_context
+        self._revocations = revocations
         self._idle_connections: deque[HTTPSConnection] = deque()
 
     @contextmanager
@@ -62,8 +72,11 @@ class Server:
         is_reusable = False
         try:
             connection.timeout = timeout
-            if connection.sock is not None:
-                connection.sock.settimeout(timeout)
+            if connection.sock is None:
+                connection.connect()
+            connection.sock.settimeout(timeout)
+            if self._revocations.is_revoked(read_server_identity(connection)):
+                raise CertificateError("unauthenticated", f"the certificate of {self._address} is revoked")
             connection.request("POST", f"/umbra.v1.{method}", body, headers)
             response = connection.getresponse()
             if response.status != HTTPStatus.OK:
@@ -71,7 +84,7 @@ class Server:
             yield response
             is_reusable = response.isclosed()
         except ssl.SSLCertVerificationError as error:
-            raise UmbraError(
+            raise CertificateError(
                 "unauthenticated", f"the certificate of {self._address} is not trusted: {error}"
             ) from error
         except (OSError, HTTPException) as error:
@@ -117,7 +130,9 @@ class Transport:
             raise ValueError("endpoints is empty, expected the URL of each server")
         tls_context = ssl.create_default_context(cadata=ca_file.read_text(encoding="utf-8-sig"))
         tls_context.minimum_version = ssl.TLSVersion.TLSv1_3
-        self._servers = [Server(endpoint, tls_context) for endpoint in endpoints]
+        addresses = [parse_endpoint(endpoint) for endpoint in endpoints]
+        revocations = RevocationChecker(addresses, tls_context)
+        self._servers = [Server(address, tls_context, revocations) for address in addresses]
         self._preferred_index = 0
         self._authorization = f"Bearer {token.strip()}"
         self._retry_timeout = retry_timeout
@@ -183,8 +198,10 @@ class Transport:
         """Repeat attempt on the next server until it completes, or yields nothing for the retry timeout.
 
         Once every server has failed, it backs off and doubles the silence timeout, so that a slow call completes.
+        It fails at once if no server has a trusted certificate.
         """
         progress_time, failure_count = time.monotonic(), 0
+        untrusted_indexes: set[int] = set()
         while True:
             index, round_count = self._preferred_index, min(failure_count // len(self._servers), 10)
             timeout = min(silence_timeout * 2**round_count, max(silence_timeout, self._retry_timeout))
@@ -194,11 +211,16 @@ class Transport:
                     progress_time, failure_count = time.monotonic(), 0
                 return
             except UmbraError as error:
-                if not error.is_retryable:
+                is_untrusted = isinstance(error, CertificateError)
+                if is_untrusted:
+                    untrusted_indexes.add(index)
+                if not (error.is_retryable or is_untrusted) or len(untrusted_indexes) == len(self._servers):
                     raise
                 self._preferred_index = (index + 1) % len(self._servers)
                 failure_count += 1
-                if failure_count >= len(self._servers) and time.monotonic() - progress_time > self._retry_timeout:
+                is_overdue = time.monotonic() - progress_time > self._retry_timeout
+                # The error of a server that may recover says that the call is worth repeating.
+                if failure_count >= len(self._servers) and is_overdue and not is_untrusted:
                     raise
                 if failure_count % len(self._servers) == 0 or error.code == "resource_exhausted":
                     time.sleep(random.uniform(0, min(MAX_BACKOFF_SECONDS, 0.05 * 2**round_count)))
