@@ -226,6 +226,11 @@ var violatingHistories = []struct {
 
 	{RuleDecisionMissing, "no reason", func(f *fixture) { f.deferred[0].Tasks[0].Decision.Reason = "" }},
 	{RuleDecisionMissing, "empty reply", func(f *fixture) { f.calls[0].Reply = nil }},
+	{RuleFalseReason, "binding budget suffices", func(f *fixture) {
+		decision := &f.deferred[0].Tasks[0].Decision
+		decision.Resource, decision.Requested, decision.Available = "RESOURCE_POWER", 1500, 1800
+	}},
+	{RuleFalseReason, "rejected within budget", func(f *fixture) { f.deferred[1].Tasks[0].Decision.Reason = "REASON_CODE_WITHIN_BUDGET" }},
 	{RuleVersionOrder, "revision gap", func(f *fixture) { f.job = slices.Delete(f.job, 1, 2) }},
 	{RuleVersionOrder, "version gap", func(f *fixture) { f.deferred[1].Tasks[0].Decision.Version = 3 }},
 	{RuleVersionOrder, "two decisions with one version", func(f *fixture) { f.deferred[1].Tasks[0].Decision.Version = 1 }},

@@ -20,6 +20,10 @@ func (t *taskChecker) checkDecisions() {
 		if decision != previous.Decision && decision.Version != previous.Decision.Version+1 {
 			t.report(RuleVersionOrder, at, "decision %+v follows decision %+v", decision, previous.Decision)
 		}
+		if decision != previous.Decision && !decision.isReasonConsistent() {
+			t.report(RuleFalseReason, at, "decision %d (%s) has reason %s with requested=%v and available=%v of %q",
+				decision.Version, decision.Outcome, decision.Reason, decision.Requested, decision.Available, decision.Resource)
+		}
 		if previous.IsFinished() {
 			t.report(RuleChangeAfterFinish, at, "revision %d in state %s follows the final state %s", revision.Revision, revision.State, previous.State)
 		}
@@ -32,6 +36,16 @@ func (t *taskChecker) checkDecisions() {
 		t.checkCause(previous, revision)
 		previous = revision
 	}
+}
+
+// isReasonConsistent reports whether the reason agrees with its quantities and with the outcome.
+// Every code but WITHIN_BUDGET states that its resource, if it names one, has less available than requested.
+func (d Decision) isReasonConsistent() bool {
+	isShortfall := d.Available < d.Requested
+	if d.Reason == "REASON_CODE_WITHIN_BUDGET" {
+		return !isShortfall && d.Outcome != OutcomeRejected
+	}
+	return isShortfall || d.Resource == ""
 }
 
 // checkCause checks that a change that needs a call or a decision had one.

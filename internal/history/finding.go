@@ -18,6 +18,7 @@ const (
 	RuleIncompleteHistory Rule = "history/incomplete"
 
 	RuleDecisionMissing   Rule = "P1/decision_missing"
+	RuleFalseReason       Rule = "P1/false_reason"
 	RuleVersionOrder      Rule = "P1/version_order"
 	RuleAcknowledgedLost  Rule = "P1/acknowledged_lost"
 	RuleChangeAfterFinish Rule = "P1/change_after_finish"

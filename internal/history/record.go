@@ -174,6 +174,10 @@ type Decision struct {
 	DecidedAt   time.Duration `json:"decided_at"`
 	WindowStart time.Duration `json:"window_start,omitempty"`
 	IsReserved  bool          `json:"is_reserved,omitempty"`
+	// Resource is empty if the reason has no quantities.
+	Resource  string  `json:"resource,omitempty"`
+	Requested float64 `json:"requested,omitempty"`
+	Available float64 `json:"available,omitempty"`
 }
 
 // IsAccepting reports whether the outcome lets a job start.

@@ -55,9 +55,11 @@ type waiter struct {
 	power, duration int64
 	// alarm, retry and rank are the waiter's keys in the alarms, the retries and the queues.
 	alarm, retry, rank int64
-	tier               tier
-	heatClass          int8
-	hasDeadlineCount   bool
+	// moveConfirmedAt is when the delay of confirmMove ends.
+	moveConfirmedAt  int64
+	tier             tier
+	heatClass        int8
+	hasDeadlineCount bool
 	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
 	isRetryOptional bool
 }
@@ -251,12 +253,13 @@ func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
 	if !isBlocked {
 		why, isBlocked = p.checkHost(task, cell)
 	}
-	if !isBlocked && (now > computeLatestStart(task)+getPaddingTime(task.Spec)+minFinishMargin || now >= getReservationEnd(task)) {
-		// The shard had no leader when the reservation began.
-		why, isBlocked = cause{
-			umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME,
-			computeRemainingWork(now, task) / task.Spec.Power, max(0, task.Spec.Deadline-now),
-		}, true
+	// The shard may have had no leader when the reservation began.
+	switch neededTime, availableTime := timeline.DivideUp(computeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now); {
+	case isBlocked:
+	case neededTime > availableTime:
+		why, isBlocked = cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime}, true
+	case now >= getReservationEnd(task):
+		why, isBlocked = cause{reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
 	}
 	if isBlocked {
 		p.revokeReservation(now, task, why)

@@ -79,7 +79,7 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*
 }
 
 // moveTask starts to move a started task to a cell where it can finish, making
-// room there if necessary. It reports whether the move has begun.
+// room there if necessary, in one transaction. It reports whether the move has begun.
 func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	owner := p.getTenant(task.Tenant)
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
@@ -91,16 +91,17 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		p.setRetry(w, min(w.retry, moveAt))
 		return false
 	}
-	target, found := p.findPlacement(now, task, computeRemainingWork(now, task), now+transferTime, p.listPreferredCells(task),
+	var displaced []*ledgerpb.Task
+	target, found := p.findPlacement(now, task, computeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
 	for limit := forcePostpone; !found && limit <= p.chooseForce(now, task); limit++ {
 		if plan := p.findRoom(now, task, now+transferTime, p.classify(task, owner), limit); plan != nil {
-			target = placement{plan.cell.Cell, toSegments(plan.incoming)}
-			displaced := plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-			found = len(displaced) == 0 || p.commit(p.newTransaction(now, displaced...)) == nil
+			target, found = placement{plan.cell.Cell, toSegments(plan.incoming)}, true
+			displaced = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
 		}
 	}
-	return found && p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+	return found && p.confirmMove(now, task, transferTime) &&
+		p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, displaced...)
 }
 
 // planTransfer returns how long the state of a started task would now take to
@@ -119,7 +120,12 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 	if queued.isFull(platform.getBackplaneRate()) {
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
-	return handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount), moveAt
+	transferTime = handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount)
+	if getGracePeriod(now, task) > 0 && !queued.isFull(platform.getBackplaneRate()) {
+		// Once it is suspended, the job can no longer save its state.
+		return transferTime, now
+	}
+	return transferTime, max(moveAt, computeWaitEnd(now, task, transferTime))
 }
 
 // pullTask starts to move a started task that its reservation does not cover to
@@ -135,7 +141,8 @@ func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool
 	demand := p.newCellDemand(now, task, cell)
 	demand.Start, demand.LatestStart = now+transferTime, now+transferTime
 	profile, found := p.fitProfile(now, task, cell, &demand)
-	return found && p.custodian.startMove(now, task, placement{cell.Cell, toSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+	return found && p.confirmMove(now, task, transferTime) &&
+		p.custodian.startMove(now, task, placement{cell.Cell, toSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
 }
 
 // chooseForce returns how far a started task may go to be covered again. One that is

@@ -176,7 +176,9 @@ func (c *custodian) becomeLeader(now int64) {
 	clear(c.penalizedUntil)
 	clear(c.diskFaultUntil)
 	clear(c.recoveries)
-	c.leaderSince, c.lastScan, c.reconnection = now, now, massReconnection{}
+	clear(c.moveRetryTimes)
+	c.leaderSince, c.lastScan = now, now
+	c.reconnection, c.isMassSilence = massReconnection{}, false
 }
 
 func (c *custodian) tick(now int64) {

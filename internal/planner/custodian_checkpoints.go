@@ -25,7 +25,7 @@ func (c *custodian) findInstance(cellName string, instance *ledgerpb.Instance) (
 }
 
 // acknowledgeCheckpoint commits a checkpoint with its outputs. The final
-// checkpoint of a move commits together with the transfer.
+// checkpoint of a move commits together with the transfer, or aborts a move that would cost the deadline.
 func (c *custodian) acknowledgeCheckpoint(now int64, cellName string, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
 	old, refusal := c.findInstance(cellName, report.Instance)
 	if refusal != nil {
@@ -36,6 +36,10 @@ func (c *custodian) acknowledgeCheckpoint(now int64, cellName string, report *le
 	}
 	if report.MoveAttempt == 0 && proto.Equal(report.Checkpoint.GetContent(), old.Checkpoint.GetContent()) {
 		return &ledgerpb.Result{}
+	}
+	if report.MoveAttempt != 0 && isHandoffTooStale(now, old, report.Checkpoint.GetWorkDone()) {
+		c.moveRetryTimes[old.Id] = max(now, getReservationEnd(old)) + moveRetryDelay
+		return c.planner.commitResult(c.planner.newTransaction(now, withoutMove(old)), &ledgerpb.Result{})
 	}
 	task := copyTask(old)
 	task.TransferredBytes += report.TransferredBytes

@@ -62,7 +62,7 @@ func TestCellWithoutSensorKeepsCopiesAndGivesUpJobs(t *testing.T) {
 	d.register("p0-c0", 1, 1)
 	reportSensors(false, "p0-c1", "p1-c0", "p1-c1")
 	d.checkpoint(id)
-	if task := d.state.Task(id); task.Cell == "p0-c0" || task.DiscardedWork != 0 {
+	if task := d.state.Task(id); task.Cell == "p0-c0" || task.MoveCount != 1 || task.WorkDone < task.Spec.Power*10*second {
 		t.Errorf("task = %v, expected a move without discarded work", task)
 	}
 }

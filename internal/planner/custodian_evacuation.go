@@ -71,11 +71,13 @@ func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
 	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
 		return
 	}
+	isFailing := cell.Record.Telemetry.GetDegraded()
 	var queue []*ledgerpb.Task
 	for _, task := range slices.Collect(cell.Tasks()) {
 		switch {
 		case !ledger.IsStarted(task):
 			_ = c.planner.commit(c.planner.newTransaction(now, c.requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED)))
+		case !isFailing && finishesSoonerInPlace(now, task):
 		case task.Move == nil && c.moveRetryTimes[task.Id] <= now && c.isConnected(task.Cell):
 			queue = append(queue, task)
 		}
@@ -93,13 +95,13 @@ func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
 			return
 		}
 		target, found := c.findEvacuationTarget(now, task)
-		// A failing cell may die at any moment, so a job with nowhere to run is
-		// saved and deferred. On a drained cell it blocks the drain instead.
-		canMove := found || cell.Record.Telemetry.GetDegraded()
+		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
+		// unless that would save none of its work. Any other job continues in place, and delays the drain.
+		canMove := found || isFailing && estimateLostWork(now, task, interruptionMove) <= task.Spec.Power*handoffMargin
 		if canMove && c.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
 			isFull = c.measurePipeline(now, platform).isFull(platform.getBackplaneRate())
 		} else {
-			c.moveRetryTimes[task.Id] = now + 4*scanInterval
+			c.moveRetryTimes[task.Id] = now + moveRetryDelay
 		}
 	}
 }
@@ -127,7 +129,7 @@ func (c *custodian) findEvacuationTarget(now int64, task *ledgerpb.Task) (placem
 	// A target on the source's platform makes the backplane carry the state twice.
 	isOnSourcePlatform := func(cell *ledger.Cell) bool { return isPenalized(cell) || cell.Record.Platform == source.Platform }
 
-	remainingWork := max(1, ledger.ComputeTotalWork(task)-ledger.EstimateWorkDone(task, now))
+	remainingWork := max(1, computeNewInstanceWork(now, task))
 	paddedWork := remainingWork + task.Spec.Power*handoffMargin
 	var best placement
 	for _, isExcluded := range []func(*ledger.Cell) bool{isOnSourcePlatform, isPenalized} {

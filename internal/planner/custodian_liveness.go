@@ -150,11 +150,10 @@ func (c *custodian) decideOrReject(now int64, task *ledgerpb.Task, reason umbrav
 	c.planner.rejectExpired(now, task, cause{reason: reason})
 }
 
-// fenceInstance ends the epoch of task, a new record, and returns its progress to its checkpoint.
+// fenceInstance ends the epoch of task, a new record, and returns its progress to its
+// checkpoint. The work since then is neither billed nor counted against max_duration.
 func fenceInstance(now int64, task *ledgerpb.Task) {
-	savedWork := task.Checkpoint.GetWorkDone()
-	task.DiscardedWork += max(0, ledger.EstimateWorkDone(task, now)-savedWork)
-	task.WorkDone, task.WorkTime = savedWork, now
+	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
 	task.Epoch++
 	task.Move = nil
 }

@@ -16,6 +16,9 @@ const (
 	moveTimeoutFactor = 20
 )
 
+// moveRetryDelay is the milliseconds between two attempts at a move that could not begin.
+const moveRetryDelay = 4 * scanInterval
+
 // maxMovesPerTick bounds the moves that one tick checks.
 const maxMovesPerTick = 128
 
@@ -49,10 +52,11 @@ func (c *custodian) observeMove(old, task *ledgerpb.Task) {
 }
 
 // startMove begins to move a started task to target. Without a target cell, the
-// move only saves the task's state. It reports whether the move has begun.
-func (c *custodian) startMove(now int64, old *ledgerpb.Task, target placement, reason umbrav1.ReasonCode) bool {
+// move only saves the task's state. displaced holds the next revisions of the tasks
+// that make room on target, which commit only with the move. It reports whether the move has begun.
+func (c *custodian) startMove(now int64, old *ledgerpb.Task, target placement, reason umbrav1.ReasonCode, displaced ...*ledgerpb.Task) bool {
 	task := copyTask(old)
-	transaction := c.planner.newTransaction(now, task)
+	transaction := c.planner.newTransaction(now, append(displaced, task)...)
 	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
 	task.Move = move
 	if target.cell != nil {
@@ -61,12 +65,17 @@ func (c *custodian) startMove(now int64, old *ledgerpb.Task, target placement, r
 	if ledger.NeedsObject(task.Spec) {
 		object := c.includeObject(transaction, task)
 		if !c.chooseChain(now, object, task) {
+			c.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
 		byteCount := c.measurePipeline(now, c.findPlatformOf(task.Cell)).byteCount + task.Spec.StateBytes + sumInputBytes(task.Spec)
 		move.ExpiresAt += moveTimeoutFactor * c.estimateTransferTime(task.Cell, byteCount)
+		if task.Spec.StopGracePeriod > 0 {
+			move.ExpiresAt += task.Spec.StopGracePeriod
+			move.GraceDeadline = max(now, computeLatestHandoff(now, task)-c.estimateTransferTime(task.Cell, c.estimateMoveBytes(task)))
+		}
 		if target.cell != nil {
-			move.TransferHeat = chooseTransferHeat(task, target.cell)
+			move.TransferHeat = c.chooseTransferHeat(task, target.cell, displaced)
 		}
 	}
 	return c.planner.commit(transaction) == nil
@@ -108,8 +117,12 @@ func (c *custodian) chooseChain(now int64, object *ledgerpb.Object, task *ledger
 
 // chooseTransferHeat returns the heat to reserve for reception on the target: an
 // equal share of the link among the moves of a pipeline, or as much as is free.
-func chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell) int64 {
+func (c *custodian) chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell, displaced []*ledgerpb.Task) int64 {
 	budget := target.Timeline.Clone()
+	for _, revision := range displaced {
+		ledger.AddReservations(&budget, c.state.Task(revision.Id), target.Record.Name, -1)
+		ledger.AddReservations(&budget, revision, target.Record.Name, 1)
+	}
 	ledger.AddReservations(&budget, task, target.Record.Name, 1)
 	freeHeat := budget.MinimumFree(task.Move.StartedAt, task.Move.ExpiresAt).Heat
 	return max(0, min(freeHeat, target.Record.Telemetry.GetTransferHeat()/minConcurrentMoves))
@@ -119,7 +132,6 @@ func chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell) int64 {
 // its final checkpoint. task is the new record. It returns a refusal, or nil.
 func (c *custodian) transferOwnership(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
 	now, move := transaction.Time, task.Move
-	task.WorkDone, task.WorkTime = task.Checkpoint.WorkDone, now
 	task.MoveCount++
 	if move.Target == "" {
 		c.releaseCell(now, task, move.Reason)

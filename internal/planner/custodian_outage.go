@@ -79,7 +79,7 @@ func (c *custodian) recoverTask(now int64, task *ledgerpb.Task, source *ledger.C
 	case now < start:
 		return start
 	}
-	if _, found := c.planner.findPlacement(now, task, computeUnsavedWork(task), now, nil, func(cell *ledger.Cell) bool { return cell == source }); !found {
+	if _, found := c.planner.findPlacement(now, task, computeWorkAfterCheckpoint(task), now, nil, func(cell *ledger.Cell) bool { return cell == source }); !found {
 		return now + recoveryRetryDelay
 	}
 	_ = c.planner.commit(c.planner.newTransaction(now, c.requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)))
@@ -88,12 +88,7 @@ func (c *custodian) recoverTask(now int64, task *ledgerpb.Task, source *ledger.C
 
 // computeRecoveryWindow returns the last stretch of time in which the task can restart from its checkpoint and finish.
 func (c *custodian) computeRecoveryWindow(task *ledgerpb.Task) (start, end int64) {
-	runTime := computeUnsavedWork(task)/task.Spec.Power + c.estimateTransferTime(task.Cell, getContentBytes(task.Checkpoint.GetContent()))
+	runTime := computeWorkAfterCheckpoint(task)/task.Spec.Power + c.estimateTransferTime(task.Cell, getContentBytes(task.Checkpoint.GetContent()))
 	end = task.Spec.Deadline - runTime
 	return end - recoveryMargin - runTime/10, end
-}
-
-// computeUnsavedWork returns the work that remains after the task's checkpoint.
-func computeUnsavedWork(task *ledgerpb.Task) int64 {
-	return max(1, ledger.ComputeTotalWork(task)-task.Checkpoint.GetWorkDone())
 }

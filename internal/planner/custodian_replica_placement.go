@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -41,27 +42,29 @@ func hasStorage(cell *ledger.Cell, byteCount int64) bool {
 	return cell.ReservedStorage+byteCount <= cell.Record.Agent.GetStorageBytes()
 }
 
-// canStore reports whether the task can have its data on cell and on enough
-// other cells, and whether its checkpoint can be restored now.
-func (c *custodian) canStore(task *ledgerpb.Task, cell *ledger.Cell) bool {
+// checkStorage returns why the task cannot have its data on cell and on enough
+// other cells, or why its checkpoint cannot be restored there now.
+func (c *custodian) checkStorage(task *ledgerpb.Task, cell *ledger.Cell) (cause, bool) {
 	if !ledger.NeedsObject(task.Spec) {
-		return true
+		return cause{}, false
 	}
-	name := cell.Record.Name
-	if _, hasFault := c.diskFaultUntil[name]; hasFault && task.Cell != name {
-		return false
+	name, object := cell.Record.Name, c.state.Object(task.Id)
+	_, hasFault := c.diskFaultUntil[name]
+	isRestorable := task.Cell == name && ledger.IsStarted(task) ||
+		!c.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || c.hasConnectedHolder(object))
+	if hasFault && task.Cell != name || !isRestorable {
+		return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, true
 	}
-	if object := c.state.Object(task.Id); object != nil {
-		isRestorable := task.Cell == name && ledger.IsStarted(task) ||
-			!c.state.IsReconciling() && (!ledger.HasData(object.Content) || c.hasConnectedHolder(object))
-		return isRestorable && (ledger.FindReplica(object, name) != nil || hasStorage(cell, object.ReservedBytes))
-	}
+	const reason = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE
 	byteCount := computeReservedBytes(task.Spec)
-	if !hasStorage(cell, byteCount) || c.state.IsReconciling() {
-		return false
+	if object != nil {
+		byteCount = object.ReservedBytes
+	}
+	if ledger.FindReplica(object, name) == nil && !hasStorage(cell, byteCount) {
+		return cause{reason, umbrav1.Resource_RESOURCE_STORAGE, byteCount, max(0, cell.Record.Agent.GetStorageBytes()-cell.ReservedStorage)}, true
 	}
 	// An unreachable cell will return or be fenced, so it does not hold up admission.
-	return c.hasSufficientHolders(cell, func(other *ledger.Cell) bool { return hasStorage(other, byteCount) })
+	return cause{reason: reason}, object == nil && !c.hasSufficientHolders(cell, func(other *ledger.Cell) bool { return hasStorage(other, byteCount) })
 }
 
 // canAcknowledge reports whether enough cells could now receive a version from source.

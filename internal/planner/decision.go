@@ -20,8 +20,12 @@ func getCause(task *ledgerpb.Task) cause {
 	return cause{decision.GetReason(), decision.GetResource(), decision.GetRequested(), decision.GetAvailable()}
 }
 
-// withReason returns the same quantities under another code.
+// withReason returns the same quantities under another code, or none if they would
+// contradict it: every code but WITHIN_BUDGET states that its resource falls short.
 func (c cause) withReason(reason umbrav1.ReasonCode) cause {
+	if isShortfall := c.available < c.requested; isShortfall == (reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET) {
+		return cause{reason: reason}
+	}
 	c.reason = reason
 	return c
 }
@@ -57,16 +61,31 @@ func (p *Planner) findObstacle(now int64, task *ledgerpb.Task, cell *cellEntry, 
 	if isAsRequested || shortfall.reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		return shortfall
 	}
-	// The load is free, but not with the headroom or the staging time on top.
-	headroom := p.newCellDemand(now, task, cell).Headroom
-	free := budget.MinimumFree(start, spec.Deadline).Minus(headroom)
+	// The load is free, but perhaps not with the headroom, the transfers or the margins on top.
+	demand := p.newCellDemand(now, task, cell)
+	free := budget.MinimumFree(start, spec.Deadline).Minus(demand.Headroom)
 	if free.Heat < spec.Heat {
 		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, umbrav1.Resource_RESOURCE_HEAT, spec.Heat, max(0, free.Heat)}
 	}
-	if stagingTime := p.custodian.estimateStagingTime(task, cell.Cell); free.Power >= spec.Power && stagingTime > 0 {
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_TIME, stagingTime, max(0, computeLatestStart(task)-start)}
+	if free.Power < spec.Power {
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
 	}
-	return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
+	if why, isShort := p.findTimeShortfall(task, cell, &demand); isShort {
+		return why
+	}
+	return shortfall
+}
+
+// findTimeShortfall returns why demand would not end in time even at full power, if it would not.
+func (p *Planner) findTimeShortfall(task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) (cause, bool) {
+	spec := task.Spec
+	neededTime := timeline.DivideUp(demand.Work, spec.Power) + spec.Deadline - demand.End
+	availableTime := max(0, spec.Deadline-demand.Start)
+	missingTime := neededTime - availableTime
+	if transferTime := p.custodian.estimateStagingTime(task, cell.Cell) + p.computeMoveAllowance(task, cell); missingTime <= transferTime {
+		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_TIME, transferTime, transferTime - missingTime}, missingTime > 0
+	}
+	return cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime}, true
 }
 
 // isAsRequested reports whether profile runs the task at full power from its earliest start.
@@ -103,7 +122,9 @@ func decideWithCause(now int64, task *ledgerpb.Task, why cause) {
 	if change := decision.Changes[0]; why.reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
 		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
 		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
-		decision.Requested, decision.Available = computePeriodicRate(task.Spec, change.Requested), computePeriodicRate(task.Spec, change.Granted)
+		decision.Available = computePeriodicRate(task.Spec, change.Granted)
+		// Both rates are rounded down, so those of two close intervals may be equal.
+		decision.Requested = max(computePeriodicRate(task.Spec, change.Requested), decision.Available+1)
 	}
 }
 
@@ -157,7 +178,13 @@ func finishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
 }
 
 // rejectTask finishes task, a new record, and returns its rejection for the caller to add suggestions.
+// The work after its checkpoint is discarded, and so is not billed.
 func rejectTask(now int64, task *ledgerpb.Task, why cause) *ledgerpb.Decision {
+	if why.reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		// No budget has kept the task waiting, so only its time has run out.
+		why = cause{reason: umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE}
+	}
 	finishTask(now, task, ledgerpb.Status_STATUS_REJECTED)
+	task.WorkDone = task.Checkpoint.GetWorkDone()
 	return addDecision(now, task, umbrav1.Outcome_OUTCOME_REJECTED, why)
 }

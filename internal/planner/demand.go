@@ -155,7 +155,7 @@ func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry)
 		demand.Headroom = computeHeadroom(now, &demand, cell, false)
 		return demand
 	}
-	return p.adaptDemand(now, task, p.newDemand(now, task, computeRemainingWork(now, task)), cell)
+	return p.adaptDemand(now, task, p.newDemand(now, task, computeNewInstanceWork(now, task)), cell)
 }
 
 // adaptDemand adds to the demand of a new instance what it needs on cell in particular.
@@ -206,13 +206,8 @@ func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (cause, bool) 
 		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}, true
 	case !isResident && spec.MemoryBytes > 0 && spec.MemoryBytes > cell.getFreeMemory():
 		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, cell.getFreeMemory()}, true
-	case !p.custodian.canStore(task, cell.Cell):
-		return cause{
-			umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE, umbrav1.Resource_RESOURCE_STORAGE,
-			computeReservedBytes(spec), max(0, cell.Record.Agent.GetStorageBytes()-cell.ReservedStorage),
-		}, true
 	}
-	return cause{}, false
+	return p.custodian.checkStorage(task, cell.Cell)
 }
 
 // getFreeMemory returns the unreserved memory, which is unbounded if the agent has declared none.

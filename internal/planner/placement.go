@@ -96,12 +96,12 @@ func (s *search) probe(cell *cellEntry) bool {
 		s.obstacle = cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}
 		return false
 	}
-	if s.firstHost == nil {
-		s.firstHost = cell
-	}
 	isMismatch := p.fleet.isMismatch(spec, cell)
 	if isMismatch && p.mustAvoid(s.now, s.task, cell) {
 		return false
+	}
+	if s.firstHost == nil {
+		s.firstHost = cell
 	}
 	demand := p.adaptDemand(s.now, s.task, s.demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)

@@ -33,6 +33,7 @@ func runRandomCommands(t *testing.T, seed uint64) *testShard {
 		}
 		s.settle()
 		s.checkDeferrals()
+		s.checkReasons()
 		s.checkPowerQuotas(heldPowers)
 		if actual, expected := describeIndexes(s.planner), describeIndexes(New(s.state)); actual != expected {
 			t.Fatalf("step %d: incremental indexes:\n%s\nexpected those built from the records:\n%s", step, actual, expected)
@@ -99,6 +100,24 @@ func (s *testShard) checkPowerQuotas(heldPowers map[string]int64) {
 	}
 	clear(heldPowers)
 	maps.Copy(heldPowers, powers)
+}
+
+// checkReasons fails if the quantities of a decision, committed or explained, contradict its reason.
+func (s *testShard) checkReasons() {
+	var tasks []*pb.Task
+	for _, change := range s.changes {
+		tasks = append(tasks, change.Transaction.Tasks...)
+	}
+	for _, task := range s.state.Tasks() {
+		tasks = append(tasks, s.planner.explainTask(s.now, newKey(task.RequestId)).Task)
+	}
+	for _, task := range tasks {
+		decision := task.Decision
+		isWithinBudget := decision.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET
+		if decision.Resource != 0 && isWithinBudget == (decision.Available < decision.Requested) || isWithinBudget && decision.Outcome == rejected {
+			s.Fatalf("the reason of %q is false: %v", task.RequestId, decision)
+		}
+	}
 }
 
 // checkDeferrals fails if a task waits within the rejection margin of its deadline, or a profile breaks its spec.

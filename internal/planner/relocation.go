@@ -58,9 +58,8 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 // isRelocatable reports whether a running task may lose its profile to incoming, in the expectation that another cell pulls it.
 func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	spec := task.Spec
-	// A program without state would start again from its beginning.
-	isMovable := len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil && (spec.Exec == nil || spec.StateBytes > 0)
-	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power {
+	isMovable := len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil && spec.StopGracePeriod == 0
+	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power || estimateLostWork(now, task, interruptionMove) > 0 {
 		return false
 	}
 	expiry := spec.Deadline - max(RejectionMargin, computeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))

@@ -87,6 +87,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		}
 	}
 	if report.Interrupted || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
+		if !report.Interrupted {
+			task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
+		}
 		p.custodian.releaseCell(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
 		return p.commitResult(transaction, emptyResult)
 	}
@@ -109,7 +112,7 @@ func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 }
 
 // failSilentTasks fails the started tasks of a connected cell that have reported
-// neither an exit nor progress long after their deadline. A result that waits
+// no exit by exitTimeout after their deadline. A result that waits
 // for the cells of a silent platform is not late.
 func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
 	if cell.ObjectCount() > 0 && !p.custodian.canAcknowledge(now, cell.Cell) {

@@ -108,6 +108,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
 		l.objects[object.Id] = object
 	}
+	l.checkPreemptions(transaction)
 	for _, task := range transaction.Tasks {
 		c.Logf("ledger %d #%d: %v", l.id, l.sequence, taskSummary{task})
 		l.applyTask(task)
@@ -116,6 +117,31 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 	slices.Sort(changedCells)
 	for _, name := range slices.Compact(changedCells) {
 		l.checkBudget(l.cells[name])
+	}
+}
+
+// checkPreemptions checks that each task that is preempted in the transaction yields to one that gains a reservation on its cell there.
+func (l *ledgerChecker) checkPreemptions(transaction *ledgerpb.Transaction) {
+	var victims []*ledgerpb.Task
+	gainedCells := map[string]bool{}
+	for _, task := range transaction.Tasks {
+		old := l.findTask(task.RequestId)
+		isChanged := !slices.EqualFunc(old.GetReservation(), task.Reservation, func(a, b *ledgerpb.Segment) bool { return proto.Equal(a, b) })
+		hadReservation := slices.ContainsFunc(old.GetReservation(), func(segment *ledgerpb.Segment) bool { return segment.End > l.time })
+		isPreempted := task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && task.Decision.Version != old.GetDecision().GetVersion()
+		switch {
+		case task.Move != nil && old.GetMove() == nil:
+			gainedCells[task.Move.Target] = true
+		case isPreempted && isChanged && hadReservation && old.Move == nil:
+			victims = append(victims, old)
+		case isChanged && len(task.Reservation) > 0:
+			gainedCells[task.Cell] = true
+		}
+	}
+	for _, victim := range victims {
+		if l.cluster.counters["preemptions"]++; !gainedCells[victim.Cell] {
+			l.cluster.Failf("transaction %d preempts task %d on %s for no other task", l.sequence, victim.Id, victim.Cell)
+		}
 	}
 }
 
@@ -182,6 +208,10 @@ func (l *ledgerChecker) checkDecision(old, task *ledgerpb.Task) {
 	}
 	if !isRepeated && task.Status == ledgerpb.Status_STATUS_PENDING && l.time > task.Spec.Deadline {
 		l.cluster.Failf("P4: %v was deferred %d ms after its deadline", taskSummary{task}, l.time-task.Spec.Deadline)
+	}
+	isWithinBudget := decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET
+	if decision.GetResource() != 0 && isWithinBudget == (decision.Available < decision.Requested) {
+		l.cluster.Failf("P1: the quantities of task %d contradict its reason: {%v}", task.Id, decision)
 	}
 	if !isRepeated {
 		l.cluster.counters["decisions: "+decision.GetOutcome().String()]++
