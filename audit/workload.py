@@ -306,6 +306,7 @@ class Workload:
             return {**spec, "synthetic": {}}
         environment = {"STEP_COUNT": str(step_count)}
         if job == "fold":
+            environment["UMBRA_CHECKPOINTS"] = "automatic"
             spec["labels"]["input"] = self.upload_input(tenant, request_id)
             spec |= {"inputs": [{"artifact": request_id, "path": "input"}], "outputPaths": ["result"]}
         else:

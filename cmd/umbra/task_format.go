@@ -161,6 +161,25 @@ func describeCheckpoint(task *umbrav1.Task, now time.Time) string {
 	return description
 }
 
+func describeCheckpointMode(task *umbrav1.Task) string {
+	switch {
+	case task.Spec.GetExec() == nil:
+		return ""
+	case task.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT:
+		return "explicit; it resumes from its own calls, or from its start"
+	case task.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC:
+		return "automatic; it resumes from its files at any instant"
+	}
+	return "undeclared; the rule of 0.1.0, which accepted the task, applies"
+}
+
+func describeStopSignal(spec *umbrav1.TaskSpec) string {
+	if spec.StopSignal == "" {
+		return ""
+	}
+	return spec.StopSignal + ", with a grace period of " + units.FormatDuration(spec.StopGracePeriod.AsDuration())
+}
+
 func describeRequest(spec *umbrav1.TaskSpec) string {
 	description := units.FormatWatts(spec.PowerWatts) + " for " + units.FormatDuration(spec.Duration.AsDuration())
 	if spec.MinPowerWatts > 0 && spec.MinPowerWatts < spec.PowerWatts {
@@ -193,6 +212,8 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	if spec := task.Spec; spec != nil {
 		rows.addField("Request", describeRequest(spec))
 		rows.addField("Command", formatShellCommand(spec.GetExec().GetCommand()))
+		rows.addField("Checkpoint mode", describeCheckpointMode(task))
+		rows.addField("Stop signal", describeStopSignal(spec))
 		rows.addField("Labels", formatLabels(spec.Labels))
 		rows.addField("Deadline", formatTimeFrom(spec.Deadline, now))
 	}

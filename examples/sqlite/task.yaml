@@ -4,6 +4,8 @@ min-power: 60W
 duration: 2m
 max-duration: 20m
 deadline: 2h
+# SQLite recovers from a crash, so the job can resume from its files at any instant.
+checkpoints: automatic
 checkpoint-interval: 2s
 input: [step.sql]
 output: [collatz.db, records.csv]

@@ -265,6 +265,13 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 	return errors.Join(err, checkpoint.RemoveTree(w.directory))
 }
 
+// SendStopSignal implements core.Effects.
+func (c *cell) SendStopSignal(taskID uint64) {
+	if cooperating, isCooperating := c.workspaces[taskID].instance.(driver.Cooperating); isCooperating {
+		cooperating.SendStopSignal()
+	}
+}
+
 // RequestCheckpoint implements driver.Host.
 func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 	c := w.cell

@@ -68,6 +68,15 @@ func TestToLedgerSpecNamesTheInvalidField(t *testing.T) {
 		{"exec.command", func(s *spec) { setExec(s, "echo", "a\x00") }},
 		{"exec.env", func(s *spec) { setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_EPOCH": "9"} }},
 		{"exec.env", func(s *spec) { setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_CHECKPOINTS": "never"} }},
+		{"checkpoint_mode", func(s *spec) { s.StopSignal = "TERM" }},
+		{"checkpoint_mode", func(s *spec) { setExec(s, "true").CheckpointMode = 9 }},
+		{"checkpoint_mode", func(s *spec) {
+			setExec(s, "true").GetExec().Env = map[string]string{"UMBRA_CHECKPOINTS": "explicit"}
+			s.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+		}},
+		{"stop_signal", func(s *spec) { setExec(s, "true").StopSignal = "SIGKILL" }},
+		{"stop_grace_period", func(s *spec) { setExec(s, "true").StopGracePeriod = durationpb.New(time.Second) }},
+		{"stop_grace_period", func(s *spec) { setExec(s, "true").StopSignal, s.StopGracePeriod = "TERM", durationpb.New(time.Hour) }},
 		{"output_paths", func(s *spec) { setExec(s, "true").OutputPaths = []string{"a/../../b"} }},
 		{"output_paths", func(s *spec) { setExec(s, "true").OutputPaths = []string{"/b"} }},
 		{"inputs.path", func(s *spec) {
@@ -99,6 +108,7 @@ func FuzzSpec(f *testing.F) {
 	elaborate := setExec(newSpec(), "sh", "-c", "true")
 	elaborate.Inputs, elaborate.OutputPaths = []*umbrav1.Input{{Artifact: "scene"}}, []string{"./tiles/"}
 	elaborate.HeatWatts, elaborate.MinPowerWatts, elaborate.Duration = new(0.0), 0.0001, durationpb.New(1)
+	elaborate.StopSignal = "usr1"
 	for _, seed := range []*spec{newSpec(), elaborate} {
 		data, _ := proto.Marshal(seed)
 		f.Add(data)

@@ -59,6 +59,7 @@ func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
 	c.convertPower(spec, converted)
 	c.convertTimes(spec, converted)
 	c.convertDriver(spec, converted)
+	c.convertResumption(spec, converted)
 	return converted, c.err
 }
 
@@ -126,11 +127,7 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 		c.checkNoNUL("spec.exec.command", argument)
 	}
 	for _, name := range slices.Sorted(maps.Keys(exec.Env)) {
-		if name == jobapi.CheckpointModeVariable {
-			if mode := exec.Env[name]; mode != jobapi.AutomaticCheckpoints && mode != jobapi.ExplicitCheckpoints {
-				c.Fail("spec.exec.env", "has %s=%.100q, expected %s or %s", name, mode, jobapi.AutomaticCheckpoints, jobapi.ExplicitCheckpoints)
-			}
-		} else if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") {
+		if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") && name != jobapi.CheckpointModeVariable {
 			c.Fail("spec.exec.env", "has the name %.100q; a name is not empty, has no '=' and does not start with UMBRA_", name)
 		}
 		c.checkNoNUL("spec.exec.env", name+exec.Env[name])
@@ -215,6 +212,9 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		OutputPaths:        spec.OutputPaths,
 		MemoryBytes:        spec.MemoryBytes,
 		MaxAttempts:        int32(spec.MaxAttempts),
+		CheckpointMode:     spec.CheckpointMode,
+		StopSignal:         spec.StopSignal,
+		StopGracePeriod:    toDuration(spec.StopGracePeriod),
 		ForbidSuspension:   spec.ForbidSuspension,
 	}
 	if spec.MaxDuration != spec.Duration {

@@ -64,6 +64,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		Reservation:        block.convertSegments(task.Reservation),
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(task.CheckpointInterval),
+		CheckpointMode:     ledger.GetCheckpointMode(task.Spec),
 		MoveCount:          task.MoveCount,
 		FailedAttempts:     task.FailedAttempts,
 		ExitCode:           task.ExitCode,

@@ -121,4 +121,7 @@ type Cooperating interface {
 	// MustRestart reports whether, as of the last Pause, the previous state tree is
 	// unusable too. A capture then stores an empty one, with no work done.
 	MustRestart() bool
+	// SendStopSignal sends Spec.StopSignal, and does not block. The job's next call, or its
+	// exit, requests a last checkpoint. If that is answered, the instance is interrupted.
+	SendStopSignal()
 }

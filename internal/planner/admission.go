@@ -28,7 +28,7 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 // submitTask commits the first decision of a request, or returns the task that an earlier submission created.
 func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
 	if existing := p.state.FindTask(command.Tenant, command.RequestId); existing != nil {
-		if !proto.Equal(existing.Spec, command.Spec) {
+		if !ledger.IsSameSpec(existing.Spec, command.Spec) {
 			return refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "request_id %q is in use with a different spec", command.RequestId)
 		}
 		return &ledgerpb.Result{Task: existing}

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
@@ -216,7 +214,7 @@ func (c *Core) setResult(queued *queuedCommand, result *ledgerpb.Result) {
 // answerFromFinishedTask answers a command that names a finished task or a pointer, which the planner does not see.
 func answerFromFinishedTask(command *ledgerpb.Command, task *ledgerpb.Task) *ledgerpb.Result {
 	switch submit := command.GetSubmit(); {
-	case submit != nil && !proto.Equal(submit.Spec, task.Spec):
+	case submit != nil && !ledger.IsSameSpec(task.Spec, submit.Spec):
 		return &ledgerpb.Result{
 			Refusal: ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
 			Message: fmt.Sprintf("request_id=%q was submitted with another spec", task.RequestId),

@@ -19,8 +19,9 @@ type job struct {
 	// advancedAt is the time up to which rewrittenShare is counted.
 	advancedAt time.Duration
 	// hasRun is set if the job has had power since its last capture.
-	hasRun    bool
-	hasExited bool
+	hasRun      bool
+	hasExited   bool
+	isSignalled bool
 	// An exec job waits while it has a ticket. requestedDigest is its last output before the request.
 	ticket          uint64
 	requestedDigest string
@@ -57,7 +58,7 @@ func (a *agent) runPrograms() {
 		case job.runTime.Milliseconds() >= task.Spec.Duration*neededPercent/100:
 			job.hasExited = true
 			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{})
-		case w.DrawPercent(5):
+		case w.DrawPercent(5) || job.isSignalled && w.DrawPercent(30):
 			job.ticket, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 		}
 	}
@@ -69,6 +70,16 @@ func (a *agent) SetPowerShare(taskID uint64, share float64) {
 		job.advanceRewriting(a.fleet.Now())
 		job.hasRun, job.share = job.hasRun || job.share > 0, share
 	}
+}
+
+// SendStopSignal implements core.Effects.
+func (a *agent) SendStopSignal(taskID uint64) {
+	job := a.jobs[taskID]
+	if job.isSignalled {
+		a.fleet.Failf("task %d got a second stop signal under epoch=%d", taskID, job.task.Epoch)
+	}
+	job.isSignalled = true
+	a.fleet.counters["stop signals"]++
 }
 
 // AcknowledgeRequests implements core.Effects.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
@@ -69,6 +70,12 @@ func Fields() []Field {
 			newSetter(units.ParseBytes, func(t *Task, byteCount int64) { t.Spec.MemoryBytes = byteCount })},
 		{"checkpoint-interval", nil, Scalar, "`duration` between checkpoints (default: chosen by the scheduler)",
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.CheckpointInterval = duration })},
+		{"checkpoints", []string{"checkpoint-mode"}, Scalar, "`mode` of resuming: explicit, from the job's own calls or its start, or automatic, from its files at any instant (default: explicit)",
+			newSetter(parseCheckpointMode, func(t *Task, mode umbrav1.CheckpointMode) { t.Spec.CheckpointMode = mode })},
+		{"stop-signal", nil, Scalar, "`signal`, such as TERM, that the job gets before a planned move or preemption (default: none)",
+			func(t *Task, values []string) error { t.Spec.StopSignal = strings.TrimSpace(values[0]); return nil }},
+		{"stop-grace-period", nil, Scalar, "`duration` after the stop signal in which the job can save and call (default: 10s)",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.StopGracePeriod = duration })},
 		{"max-attempts", nil, Scalar, "`number` of non-zero exits after which the task fails (default: 1)",
 			newSetter(parseCount, func(t *Task, count int32) { t.Spec.MaxAttempts = count })},
 		{"forbid-suspension", nil, Boolean, "never suspend the job",
@@ -154,6 +161,14 @@ func parsePriority(text string) (umbrav1.Priority, error) {
 		return umbrav1.Priority(value), nil
 	}
 	return 0, fmt.Errorf("%q is not critical, standard or batch", text)
+}
+
+func parseCheckpointMode(text string) (umbrav1.CheckpointMode, error) {
+	name := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "checkpoint_mode_")
+	if mode, ok := jobapi.CheckpointModes[name]; ok {
+		return mode, nil
+	}
+	return 0, fmt.Errorf("%q is not explicit or automatic", text)
 }
 
 func parseCount(text string) (int32, error) {

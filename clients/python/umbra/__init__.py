@@ -1,10 +1,11 @@
 """Client for the Umbra scheduler. Start with Client.from_config."""
 
 from umbra._client import Client, Watch
-from umbra._model import Decision, Outcome, Priority, Reason, Task, TaskSpec, TaskState, Window
+from umbra._model import CheckpointMode, Decision, Outcome, Priority, Reason, Task, TaskSpec, TaskState, Window
 from umbra._transport import UmbraError
 
 __all__ = [
+    "CheckpointMode",
     "Client",
     "Decision",
     "Outcome",

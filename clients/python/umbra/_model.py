@@ -15,6 +15,15 @@ class Priority(StrEnum):
     CRITICAL = "PRIORITY_CRITICAL"
 
 
+class CheckpointMode(StrEnum):
+    """The states from which a job may resume."""
+
+    EXPLICIT = "CHECKPOINT_MODE_EXPLICIT"
+    """Those of its own calls, or its start in an empty directory."""
+    AUTOMATIC = "CHECKPOINT_MODE_AUTOMATIC"
+    """Its files at any instant. The program must be crash-safe."""
+
+
 class Outcome(StrEnum):
     ACCEPTED = "OUTCOME_ACCEPTED"
     ACCEPTED_WITH_CHANGES = "OUTCOME_ACCEPTED_WITH_CHANGES"
@@ -69,6 +78,10 @@ class TaskSpec:
     state_bytes: int | None = None
     memory_bytes: int | None = None
     checkpoint_interval: timedelta | None = None
+    checkpoint_mode: CheckpointMode | None = None
+    stop_signal: str | None = None
+    """A signal, such as "SIGTERM", that the job gets before a planned move or preemption."""
+    stop_grace_period: timedelta | None = None
     earliest_start: datetime | timedelta | None = None
     max_duration: timedelta | None = None
     max_attempts: int | None = None
@@ -111,6 +124,9 @@ class TaskSpec:
             "duration": format_duration(self.duration),
             "maxDuration": format_duration(self.max_duration),
             "checkpointInterval": format_duration(self.checkpoint_interval),
+            "checkpointMode": self.checkpoint_mode,
+            "stopSignal": self.stop_signal,
+            "stopGracePeriod": format_duration(self.stop_grace_period),
             "deadline": self._format_time("deadline", self.deadline),
             "earliestStart": self._format_time("earliest_start", self.earliest_start),
             "priority": self.priority,
@@ -190,6 +206,8 @@ class Task:
     epoch: int
     labels: Mapping[str, str]
     finished_at: datetime | None
+    checkpoint_mode: CheckpointMode | None
+    """None only for a program that 0.1.0 accepted without a declared mode."""
     last_checkpoint_at: datetime | None
     exit_code: int | None
     failure: str | None
@@ -210,6 +228,7 @@ class Task:
             epoch=int(message.get("epoch", 0)),
             labels=message.get("spec", {}).get("labels", {}),
             finished_at=parse_time(message.get("finishedAt")),
+            checkpoint_mode=CheckpointMode(mode) if (mode := message.get("checkpointMode")) else None,
             last_checkpoint_at=parse_time(message.get("checkpoint", {}).get("committedAt")),
             exit_code=message.get("exitCode"),
             failure=message.get("failure"),

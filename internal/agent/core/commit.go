@@ -101,7 +101,7 @@ func (c *Cell) observeAcknowledgement(j *job) {
 func (c *Cell) chooseCommit(j *job) {
 	isRequested := j.requestTicket > j.answeredTicket
 	switch {
-	case j.move != nil && j.move.isAdmitted:
+	case j.move != nil && (j.move.isAdmitted || j.hasMadeLastRequest()):
 	case isRequested && j.commit == nil:
 		j.commit = &commit{purpose: PurposeRequested}
 	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():

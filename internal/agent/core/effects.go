@@ -15,6 +15,8 @@ type Effects interface {
 	SendReport(number uint64, report *ledgerpb.Report)
 	// SetPowerShare sets the fraction of Spec.Power that a task's driver instance may draw.
 	SetPowerShare(taskID uint64, share float64)
+	// SendStopSignal sends Spec.StopSignal to a task's driver instance, at most once.
+	SendStopSignal(taskID uint64)
 	// SetDraw states the cell's new draw.
 	SetDraw(draw Draw)
 	// RecordEvent states what an instance did. The event's time is not set.

@@ -40,6 +40,7 @@ type harness struct {
 	eventKinds   []umbrav1.JobEventKind
 	savedExits   map[uint64]*pb.ExitReport
 	answeredUpTo uint64
+	signalledIDs []uint64
 }
 
 func (h *harness) StartOperation(operation *core.Operation) {
@@ -55,6 +56,7 @@ func (h *harness) SendReport(number uint64, report *pb.Report) {
 }
 
 func (h *harness) SetPowerShare(taskID uint64, share float64) { h.shares[taskID] = share }
+func (h *harness) SendStopSignal(taskID uint64)               { h.signalledIDs = append(h.signalledIDs, taskID) }
 func (h *harness) SetDraw(draw core.Draw)                     { h.draw = draw }
 func (h *harness) RecordEvent(event *umbrav1.JobEvent) {
 	h.eventKinds = append(h.eventKinds, event.Kind)

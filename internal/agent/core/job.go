@@ -80,6 +80,8 @@ type instance struct {
 	report pendingReport
 	retry  backoff
 	move   *move
+	// grace is nil until the job has got its stop signal.
+	grace *gracePeriod
 	// exit is set in phaseExited.
 	exit *ledgerpb.ExitReport
 }
@@ -142,6 +144,7 @@ func (c *Cell) advanceJob(j *job) {
 	}
 	if j.phase >= phaseRunning {
 		c.followMove(j)
+		c.followGracePeriod(j)
 		c.advanceCommit(j)
 	}
 	j.isWaiting = j.requestTicket > j.answeredTicket

@@ -46,7 +46,9 @@ const (
 // last delta. The job stays paused until the record changes: a transfer of the
 // epoch removes the instance, and an abort removes only the move.
 type move struct {
-	attempt    uint64
+	attempt uint64
+	// isInGrace keeps the move out of the queue while the job responds to its stop signal.
+	isInGrace  bool
 	isAdmitted bool
 	isPaused   bool
 	// isReported is set once the handoff has been reported, and so may commit.
@@ -122,7 +124,7 @@ func (c *Cell) admitMoves() {
 	var link linkUsage
 	for _, j := range c.jobs.all {
 		switch m := j.move; {
-		case m == nil:
+		case m == nil || m.isInGrace:
 		case !m.isAdmitted:
 			queued = append(queued, j)
 		case j.operation != nil && j.retry.failureCount == 0:

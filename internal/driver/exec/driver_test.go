@@ -13,7 +13,7 @@ import (
 
 // The agent stops every non-nil instance, also after a failed start.
 func TestFailedStartReturnsNilInstance(t *testing.T) {
-	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"true"}, Env: map[string]string{jobapi.CheckpointModeVariable: "invalid"}}}
+	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"true"}}, CheckpointMode: 99}
 	job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), ResultDirectory: t.TempDir(), ScratchDirectory: t.TempDir(), Host: &testJob{}}
 
 	started, err := new(Driver).Start(t.Context(), job)
@@ -23,7 +23,7 @@ func TestFailedStartReturnsNilInstance(t *testing.T) {
 	}
 }
 
-func TestProgramThatNamesTheSocketCooperatesFromItsStart(t *testing.T) {
+func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 	for _, test := range []struct {
 		command, program string
 		expected         bool
@@ -43,6 +43,12 @@ func TestProgramThatNamesTheSocketCooperatesFromItsStart(t *testing.T) {
 
 		if err != nil || points.isExplicit != test.expected {
 			t.Errorf("%+v: isExplicit = %t, error = %v", test, points.isExplicit, err)
+		}
+		for _, spec.CheckpointMode = range jobapi.CheckpointModes {
+			points, err := loadConsistentPoints(job)
+			if err != nil || points.isExplicit != (spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT) {
+				t.Errorf("%+v with %s: isExplicit = %t, error = %v", test, spec.CheckpointMode, points.isExplicit, err)
+			}
 		}
 	}
 }

@@ -432,7 +432,7 @@ func TestOutputsAreStagedOnceAndNeverReplaced(t *testing.T) {
 }
 
 func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
-	for mode, expected := range map[string]string{"": "true false", "explicit": "false false", "automatic": "true true"} {
+	for mode, expected := range map[string]string{"": "true false []", "explicit": "false false []", "automatic": "true true [later]"} {
 		j := startScript(t, `until test -e proceed; do sleep 0.01; done; umbra checkpoint; echo | umbra stage later; echo x > staged; sleep 600`,
 			func(spec *ledgerpb.Spec) { spec.Exec.Env[jobapi.CheckpointModeVariable] = mode })
 		j.pause()
@@ -440,8 +440,9 @@ func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
 		requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
 		j.Resume()
 		waitUntil(t, "the job has staged an output", func() bool { return j.readState("staged") != "" })
-		if names, actual := j.pause(), fmt.Sprint(before, j.isConsistent()); names != nil || actual != expected {
-			t.Errorf("mode %q: outputs = %q, consistency before and after a checkpoint = %s, expected %s", mode, names, actual, expected)
+		names := j.pause()
+		if actual := fmt.Sprint(before, j.isConsistent(), names); actual != expected {
+			t.Errorf("mode %q: consistency before and after a checkpoint, and outputs = %s, expected %s", mode, actual, expected)
 		}
 	}
 }
@@ -456,20 +457,55 @@ func TestCallerThatGivesUpCannotSeparateOutputsFromState(t *testing.T) {
 	}
 }
 
-func TestDeclaredOutputsAreStagedOnlyWithSuccess(t *testing.T) {
+func TestDeclaredOutputsAreStagedOnlyWithExitStatusZero(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "key")
 	requireNoError(t, os.WriteFile(secretPath, nil, 0o644))
 	for script, expected := range map[string][]string{
 		"echo > file":                   {"tiles/1", "tiles/2", "file"},
 		"echo > file; exit 1":           nil,
-		"true":                          nil,
-		"ln -s " + secretPath + " file": nil,
-		"mkfifo file":                   nil,
+		"true":                          {"tiles/1", "tiles/2"},
+		"rm -r tiles; echo > file":      {"file"},
+		"ln -s " + secretPath + " file": {"tiles/1", "tiles/2"},
+		"mkfifo file":                   {"tiles/1", "tiles/2"},
 	} {
 		j := startScript(t, "mkdir tiles; touch tiles/1 tiles/2; "+script, func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"tiles/", "file", "tiles/1"} })
 		exit := <-j.exits
-		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{}) != (expected != nil) {
+		if names := j.pause(); !slices.Equal(names, expected) || (exit == driver.Exit{}) != (len(expected) == 3) {
 			t.Errorf("%s: exit = %+v, outputs = %q, expected %q", script, exit, names, expected)
+		}
+	}
+}
+
+func TestSignalledJobNeverDecidesTheOutcome(t *testing.T) {
+	for handler, expected := range map[string]string{
+		"echo saved > state; exit 0":                                       "saved\n",
+		"echo saved > state; exit 1":                                       "saved\n",
+		"echo saved > state; umbra checkpoint; echo later > state; exit 0": "saved\n",
+		"-": "",
+	} {
+		j := startScript(t, "trap '"+handler+"' USR1; echo > started; while :; do sleep 0.01; done", func(spec *ledgerpb.Spec) {
+			spec.CheckpointMode, spec.StopSignal = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC, "SIGUSR1"
+		})
+		waitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
+		j.Instance.(driver.Cooperating).SendStopSignal()
+		exit := <-j.exits
+		if saved := j.checkpointedState.Load(); exit != (driver.Exit{Interrupted: true}) || saved != expected || j.readState("state") != expected {
+			t.Errorf("%s: exit = %+v, checkpointed state = %q, last state = %q, expected an interruption and %q", handler, exit, saved, j.readState("state"), expected)
+		}
+	}
+}
+
+func TestLegacyJobThatCallsAfterAnArbitraryResumeStartsAgain(t *testing.T) {
+	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"program"}}}
+	job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
+	requireNoError(t, os.WriteFile(filepath.Join(job.StateDirectory, "step"), nil, 0o644))
+	// The second instance finds the marker that the call of the first has left.
+	for _, expected := range []bool{true, false} {
+		points, err := loadConsistentPoints(job)
+		requireNoError(t, err)
+		points.applyShare = func(float64) {}
+		if mustRestart, err := points.enter(); err != nil || mustRestart != expected || !points.isExplicit {
+			t.Errorf("mustRestart = %t, isExplicit = %t, error = %v, expected %t and true", mustRestart, points.isExplicit, err, expected)
 		}
 	}
 }

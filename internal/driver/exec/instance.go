@@ -9,19 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
-const (
-	logSaveTimeout = 5 * time.Second
-
-	restartNotice = "umbra: the job had resumed from a state that it did not checkpoint, so it starts again from an empty one; " +
-		"set " + jobapi.CheckpointModeVariable + "=" + jobapi.AutomaticCheckpoints + " if it can resume from any instant\n"
-)
+const logSaveTimeout = 5 * time.Second
 
 // instance implements [driver.Instance].
 //
@@ -39,6 +35,11 @@ type instance struct {
 	points  *consistentPoints
 	// hasMetExhaustion is set once a call of the job has failed because the agent lacked a resource.
 	hasMetExhaustion atomic.Bool
+	// isSignalled is set once the job has got its stop signal. It may then wind down
+	// with any exit status, so the instance no longer decides the task's outcome.
+	isSignalled atomic.Bool
+	// abortExit is the exit of a job that the driver has killed, or nil.
+	abortExit atomic.Pointer[driver.Exit]
 
 	// ctx ends on Stop.
 	ctx      context.Context
@@ -100,26 +101,46 @@ func (i *instance) awaitExit() {
 	i.releaseResources()
 	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
 	var err error
-	if exit == (driver.Exit{}) {
-		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
-	} else if i.points.mustRestart() || exit.Failure == "" && i.hasMetExhaustion.Load() {
+	switch aborted := i.abortExit.Load(); {
+	case aborted != nil:
+		exit = *aborted
+	case i.isSignalled.Load() && exit.Failure == "":
+		_ = i.job.Host.RequestCheckpoint(i.ctx) // fails only once the instance is stopped
 		exit = driver.Exit{Interrupted: true}
-	} else {
+	case exit == driver.Exit{}:
+		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
+	case exit.Failure == "" && i.hasMetExhaustion.Load():
+		exit = driver.Exit{Interrupted: true}
+	default:
 		i.saveLogsForRetry()
 	}
 	// One step, so that no Pause returns the declared outputs before the exit is known.
 	_ = i.gate.runUnpaused(i.ctx, func() error { // fails only after Stop
-		if err == nil && exit == (driver.Exit{}) {
-			err = i.outputs.stageSpooled()
-		}
-		if driver.IsExhaustion(err) {
-			exit = driver.Exit{Interrupted: true}
-		} else if err != nil {
-			exit.Failure = "commit outputs: " + err.Error()
+		if aborted := i.abortExit.Load(); aborted != nil {
+			exit = *aborted
+		} else if exit == (driver.Exit{}) {
+			exit = describeOutputError(errors.Join(err, i.outputs.stageSpooled(true)))
 		}
 		i.job.Host.NotifyExit(exit)
 		return nil
 	})
+}
+
+// describeOutputError returns the exit of a job whose outputs were staged with err, which may be nil.
+func describeOutputError(err error) driver.Exit {
+	switch {
+	case err == nil:
+		return driver.Exit{}
+	case driver.IsExhaustion(err):
+		return driver.Exit{Interrupted: true}
+	}
+	return driver.Exit{Failure: "commit outputs: " + err.Error()}
+}
+
+// abort kills the job, which then ends with exit.
+func (i *instance) abort(exit driver.Exit) {
+	i.abortExit.CompareAndSwap(nil, &exit)
+	i.sandbox.Kill()
 }
 
 // saveLogsForRetry commits the logs of a failed attempt with the previous state.
@@ -142,12 +163,32 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	for _, pipe := range i.logs {
 		pipe.drain()
 	}
-	i.points.recordPause(i.sandbox.HasFailed())
+	i.points.recordPause(i.hasFailed())
+	// The state may record a finished PUT as done, so no checkpoint holds one without the other.
+	if i.IsStateConsistent() {
+		if err := i.outputs.stageSpooled(false); err != nil {
+			i.abort(describeOutputError(err))
+			return nil, err
+		}
+	}
 	return i.outputs.takeStaged(), nil
 }
 
+// hasFailed reports whether the job has ended in a state from which it should not resume.
+func (i *instance) hasFailed() bool {
+	return i.sandbox.HasFailed() && (!i.isSignalled.Load() || i.sandbox.Wait().Failure != "")
+}
+
+// SendStopSignal implements [driver.Cooperating].
+func (i *instance) SendStopSignal() {
+	i.isSignalled.Store(true)
+	i.sandbox.Signal(unix.SignalNum(i.job.Task.Spec.StopSignal))
+}
+
 // IsStateConsistent implements [driver.Cooperating].
-func (i *instance) IsStateConsistent() bool { return i.points.isConsistent() }
+func (i *instance) IsStateConsistent() bool {
+	return i.points.isConsistent() && i.abortExit.Load() == nil
+}
 
 // MustRestart implements [driver.Cooperating].
 func (i *instance) MustRestart() bool { return i.points.mustRestart() }
@@ -156,6 +197,7 @@ func (i *instance) MustRestart() bool { return i.points.mustRestart() }
 // staged it no longer depends on the caller, whose ctx bounds only the wait before.
 func (i *instance) commitCheckpoint(ctx context.Context) error {
 	var mustRestart bool
+	isLastCall := i.isSignalled.Load()
 	err := i.gate.runUnpaused(ctx, func() (err error) {
 		if mustRestart, err = i.points.enter(); err != nil {
 			return err
@@ -164,7 +206,7 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 			i.logs[1].writeNotice(restartNotice)
 			return nil
 		}
-		if err = i.outputs.stageSpooled(); err != nil {
+		if err = i.outputs.stageSpooled(false); err != nil {
 			i.points.leave()
 		}
 		return err
@@ -173,8 +215,9 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 		return err
 	}
 	err = i.job.Host.RequestCheckpoint(i.ctx)
-	if mustRestart {
-		i.sandbox.Kill()
+	// A last call is answered only if the move was aborted, and the job may exit next.
+	if mustRestart || isLastCall {
+		i.abort(driver.Exit{Interrupted: true})
 		return errors.New("the job is restarting")
 	}
 	i.points.leave()

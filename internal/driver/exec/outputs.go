@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -38,8 +40,8 @@ var (
 )
 
 // outputSet is the outputs directory of a job. An output is first spooled to the
-// scratch directory. It is linked into the outputs directory only when the job
-// asks for a checkpoint or succeeds, so no checkpoint holds a partial output, or
+// scratch directory. It is linked into the outputs directory only with a state
+// from which the job can resume, or when the job exits with status 0, so no checkpoint holds a partial output, or
 // one that is ahead of the state.
 type outputSet struct {
 	directory      string
@@ -60,6 +62,8 @@ type spooledOutput struct {
 	spoolPath string
 	// isRepeat is set if the output exists with the same content.
 	isRepeat bool
+	// isDeclared is set for a file of Spec.OutputPaths, which commits only with the exit.
+	isDeclared bool
 }
 
 func openOutputSet(job driver.Job, stateBytes int64) (*outputSet, error) {
@@ -88,8 +92,8 @@ func validateOutputName(name string) error {
 	return nil
 }
 
-// spool copies content to a scratch file, for the next call of stageSpooled.
-func (s *outputSet) spool(ctx context.Context, name string, content io.Reader) error {
+// spool copies content to a scratch file, for a later call of stageSpooled.
+func (s *outputSet) spool(ctx context.Context, name string, content io.Reader, isDeclared bool) error {
 	if err := validateOutputName(name); err != nil {
 		return err
 	}
@@ -97,7 +101,7 @@ func (s *outputSet) spool(ctx context.Context, name string, content io.Reader) e
 	if err != nil {
 		return err
 	}
-	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name()}
+	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name(), isDeclared: isDeclared}
 	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = s.detectRepeat(output)
@@ -176,11 +180,16 @@ func (s *outputSet) discard(outputs ...*spooledOutput) {
 }
 
 // stageSpooled stages all the spooled outputs or, after an error, none of them.
-func (s *outputSet) stageSpooled() error {
+// The declared ones, which are the last to be spooled, wait unless hasExited is set.
+func (s *outputSet) stageSpooled(hasExited bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	outputs := s.spooled
-	s.spooled = nil
+	count := slices.IndexFunc(s.spooled, func(output *spooledOutput) bool { return output.isDeclared && !hasExited })
+	if count < 0 {
+		count = len(s.spooled)
+	}
+	outputs := s.spooled[:count]
+	s.spooled = s.spooled[count:]
 	defer s.discard(outputs...)
 	var added []*umbrav1.Output
 	var addedBytes int64
@@ -235,31 +244,41 @@ func (s *outputSet) takeStaged() []*umbrav1.Output {
 }
 
 // spoolDeclared spools the files at or below paths of the state directory. A
-// symlink counts as its target if that is a file inside the directory.
+// symlink counts as its target if that is a file inside the directory. It
+// skips what it cannot read, and returns the first such error.
 func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, paths []string) error {
 	root, err := os.OpenRoot(stateDirectory)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	spoolFile := func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+	var firstSkipped error
+	visit := func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			err = s.spoolFile(ctx, root, name)
 		}
-		file, err := openRegularFile(root, name)
-		if err != nil {
-			return err
+		if driver.IsExhaustion(err) || errors.Is(err, errOutputLimit) || ctx.Err() != nil {
+			return cmp.Or(err, context.Cause(ctx))
 		}
-		defer file.Close()
-		if err := s.spool(ctx, name, file); err != nil {
-			return fmt.Errorf("output %.300q: %w", name, err)
-		}
+		firstSkipped = cmp.Or(firstSkipped, err)
 		return nil
 	}
 	for _, declared := range paths {
-		if err := fs.WalkDir(root.FS(), path.Clean(declared), spoolFile); err != nil {
+		if err := fs.WalkDir(root.FS(), path.Clean(declared), visit); err != nil {
 			return err
 		}
+	}
+	return firstSkipped
+}
+
+func (s *outputSet) spoolFile(ctx context.Context, root *os.Root, name string) error {
+	file, err := openRegularFile(root, name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := s.spool(ctx, name, file, true); err != nil {
+		return fmt.Errorf("output %.300q: %w", name, err)
 	}
 	return nil
 }

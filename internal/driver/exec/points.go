@@ -2,34 +2,24 @@ package exec
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"sync"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
-
-// explicitMarkerName, in the result directory, tells later instances that the
-// job has asked for a checkpoint.
-const explicitMarkerName = "explicit-checkpoints"
 
 // consistentPoints tracks whether a job could resume from its present state.
 //
-// A job that asks for checkpoints need not be crash-safe between them: it may
+// A job in explicit mode need not be crash-safe between its requests: it may
 // record a step as done and then commit the step's output. Resuming from a state
 // in between would skip that output. So such a job's state counts as consistent
 // only during a request, and the job is held stopped until that is acknowledged:
 // a caller that timed out and went on would separate the state from the outputs.
-//
-// A job counts as cooperating from its start if its program names the job socket.
-// Any other is checkpointed at any instant until its first request. If it has
-// resumed from such a checkpoint, that request shows that the state was not one
-// of its choosing, and it starts again.
 type consistentPoints struct {
-	markerPath  string
-	isAutomatic bool
-	// hasUnchosenState is set if the instance resumed from an arbitrary instant.
+	// legacyMarkerPath is set if automatic mode was inferred, and hasUnchosenState
+	// if the instance has also resumed. See inferLegacyMode.
+	legacyMarkerPath string
 	hasUnchosenState bool
 	// applyShare passes a power share to the sandbox.
 	applyShare func(share float64)
@@ -43,21 +33,15 @@ type consistentPoints struct {
 }
 
 func loadConsistentPoints(job driver.Job) (*consistentPoints, error) {
-	p := &consistentPoints{markerPath: filepath.Join(job.ResultDirectory, explicitMarkerName)}
-	switch mode := job.Task.Spec.Exec.Env[jobapi.CheckpointModeVariable]; mode {
-	case jobapi.AutomaticCheckpoints:
-		p.isAutomatic = true
-	case jobapi.ExplicitCheckpoints:
+	p := &consistentPoints{}
+	switch mode := ledger.GetCheckpointMode(job.Task.Spec); mode {
+	case umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC:
+	case umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT:
 		p.isExplicit = true
-	case "":
-		_, markerErr := os.Stat(p.markerPath)
-		entries, err := os.ReadDir(job.StateDirectory)
-		p.isExplicit = markerErr == nil || namesJobSocket(job)
-		p.hasUnchosenState = !p.isExplicit && len(entries) > 0
-		return p, err
+	case umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED:
+		return p, p.inferLegacyMode(job)
 	default:
-		return nil, fmt.Errorf("%s=%.40q, expected %q or %q",
-			jobapi.CheckpointModeVariable, mode, jobapi.AutomaticCheckpoints, jobapi.ExplicitCheckpoints)
+		return nil, fmt.Errorf("this agent does not support checkpoint_mode=%s", mode)
 	}
 	return p, nil
 }
@@ -81,11 +65,8 @@ func (p *consistentPoints) updateHold() {
 func (p *consistentPoints) enter() (mustRestart bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !p.isExplicit && !p.isAutomatic {
-		if err := os.WriteFile(p.markerPath, nil, 0o600); err != nil {
-			return false, err
-		}
-		p.isExplicit = true
+	if err := p.recordLegacyCall(); err != nil {
+		return false, err
 	}
 	p.requestCount++
 	p.updateHold()

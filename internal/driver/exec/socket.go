@@ -66,7 +66,7 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	case request.Method == http.MethodPost && request.URL.Path == jobapi.CheckpointPath:
 		err = i.commitCheckpoint(ctx)
 	case request.Method == http.MethodPut && isOutput:
-		err = i.outputs.spool(ctx, name, request.Body)
+		err = i.outputs.spool(ctx, name, request.Body, false)
 	default:
 		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
 		return

@@ -1,0 +1,41 @@
+package core
+
+// gracePeriod is the time that a job has, after its stop signal, to save its state
+// and request a checkpoint. An instance gets one, however many moves are attempted.
+type gracePeriod struct {
+	endsAt int64
+	// ticket is the last checkpoint request before the signal.
+	ticket uint64
+}
+
+// hasMadeLastRequest reports whether the job waits in a request that followed its
+// stop signal. The final checkpoint of its move answers that request.
+func (j *job) hasMadeLastRequest() bool {
+	return j.grace != nil && j.requestTicket > max(j.grace.ticket, j.answeredTicket)
+}
+
+// followGracePeriod signals a job whose move is queued, and holds the move until
+// the job has responded. A job without power cannot respond, so nothing waits for it.
+func (c *Cell) followGracePeriod(j *job) {
+	m, spec := j.move, j.task.Spec
+	if m == nil || m.isAdmitted || spec.StopSignal == "" {
+		return
+	}
+	deadline := int64(Never)
+	if j.task.Move.GraceDeadline != 0 {
+		deadline = j.task.Move.GraceDeadline - c.clockOffset
+	}
+	hasPower := j.granted.power > 0
+	if j.grace == nil && hasPower && c.now < deadline {
+		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, ticket: j.requestTicket}
+		c.effects.SendStopSignal(j.id)
+	}
+	m.isInGrace = j.grace != nil && hasPower && !j.hasMadeLastRequest() && !c.isDue(j, min(j.grace.endsAt, deadline))
+	if m.isInGrace {
+		// Power is granted after the jobs have advanced, so its loss does not wake the job.
+		j.wakeBy(c.now + gracePollInterval)
+	}
+}
+
+// gracePollInterval bounds how long a move waits for a job that has lost its power.
+const gracePollInterval = 100

@@ -1,0 +1,70 @@
+package core_test
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// startSignalledMove begins to move a program that has a grace period of 10 s.
+func (h *harness) startSignalledMove(modify func(*pb.Task)) *pb.Task {
+	task, _ := h.startJob(1, hour)
+	task.Spec.Exec, task.Spec.StopSignal, task.Spec.StopGracePeriod = &umbrav1.ExecJob{}, "SIGTERM", 10*second
+	modify(task)
+	h.put(task)
+	task.Move = newMove(7)
+	h.put(task)
+	return task
+}
+
+func (h *harness) expectSignalCount(expected int) {
+	h.Helper()
+	if len(h.signalledIDs) != expected {
+		h.Fatalf("signalled tasks = %v, expected %d", h.signalledIDs, expected)
+	}
+}
+
+func TestMoveWaitsUntilTheGracePeriodEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb  func(*harness, *pb.Task)
+		waitTime int64
+	}{
+		"job is silent":        {func(*harness, *pb.Task) {}, 10 * second},
+		"move has a deadline":  {func(h *harness, task *pb.Task) { task.Move.GraceDeadline = 3 * second; h.put(task) }, 3 * second},
+		"move is replaced":     {func(h *harness, task *pb.Task) { h.elapse(4 * second); task.Move = newMove(8); h.put(task) }, 6 * second},
+		"cell loses its power": {func(h *harness, _ *pb.Task) { h.setReading(core.Reading{LinkRate: linkRate}) }, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			test.disturb(h, h.startSignalledMove(func(*pb.Task) {}))
+			h.elapse(test.waitTime - 1)
+			h.expectNoOperation(core.OperationCapture)
+			h.elapse(1)
+			h.capture(core.PurposePrecopy)
+			h.expectSignalCount(1)
+		})
+	}
+}
+
+func TestRequestEndsTheGracePeriodAndOnlyAnAbortAnswersIt(t *testing.T) {
+	h := newHarness(t)
+	task := h.startSignalledMove(func(*pb.Task) {})
+	h.cell.RequestCheckpoint(task.Id, task.Epoch)
+	h.cell.Advance(h.now)
+	h.capture(core.PurposePrecopy)
+
+	task.Move = nil
+	h.put(task)
+	h.replicate("a", "b")
+
+	h.capture(core.PurposeRequested)
+}
+
+func TestSuspendedJobMovesWithoutASignal(t *testing.T) {
+	h := newHarness(t)
+	h.startSignalledMove(func(task *pb.Task) { task.Reservation = nil })
+	h.capture(core.PurposePrecopy)
+	h.expectSignalCount(0)
+}

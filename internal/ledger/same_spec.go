@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// IsSameSpec reports whether a submission of submitted repeats the one that created stored.
+// A server of 0.1.0 may have converted either of them.
+func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
+	return proto.Equal(stored, submitted) || proto.Equal(normalizeSpec(stored), normalizeSpec(submitted))
+}
+
+// normalizeSpec returns a copy of spec as this release would have converted its request.
+func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
+	normalized := proto.CloneOf(spec)
+	if spec.GetExec() != nil {
+		normalized.CheckpointMode = cmp.Or(GetCheckpointMode(spec), umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
+	}
+	return normalized
+}

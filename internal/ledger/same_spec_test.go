@@ -1,0 +1,31 @@
+package ledger_test
+
+import (
+	"testing"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func TestRetryMatchesASpecWithoutAResolvedMode(t *testing.T) {
+	const explicit, automatic = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
+	declared := map[string]string{"UMBRA_CHECKPOINTS": "automatic"}
+	for _, test := range []struct {
+		environment       map[string]string
+		stored, submitted umbrav1.CheckpointMode
+		expected          bool
+	}{
+		{nil, 0, explicit, true},
+		{nil, explicit, 0, true},
+		{declared, 0, automatic, true},
+		{nil, 0, automatic, false},
+		{nil, automatic, explicit, false},
+	} {
+		exec := &umbrav1.ExecJob{Command: []string{"true"}, Env: test.environment}
+		stored, submitted := &ledgerpb.Spec{Exec: exec, CheckpointMode: test.stored}, &ledgerpb.Spec{Exec: exec, CheckpointMode: test.submitted}
+		if actual := ledger.IsSameSpec(stored, submitted); actual != test.expected {
+			t.Errorf("%+v: IsSameSpec = %t", test, actual)
+		}
+	}
+}
