@@ -22,6 +22,9 @@ import (
 // that is then confirmed. It leaves one second of the five in which draw must follow a limit.
 const ReadingValidity = 4 * time.Second
 
+// DefaultCoreMilliwatts is the draw of one busy core, unless a CellReading states another.
+const DefaultCoreMilliwatts = 7_500
+
 // Node is a hardware node. While it is open, it renews its certificate and follows the cluster's servers.
 type Node struct {
 	// Telemetry fails over and retries, as the calls of package client do.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/pki"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -35,6 +36,8 @@ func newSimulatorCommand() *cobra.Command {
 	flags.StringVar(&options.backplaneListenAddress, "backplane-listen", "127.0.0.1:7446", "`address` of the backplane proxy")
 	flags.StringVar(&options.config.BackplaneAddress, "backplane-advertise", "", "`address` at which agents reach the proxy (default: --backplane-listen)")
 	flags.BoolVar(&options.config.HasDirectTransfers, "direct-transfers", false, "let cells bypass the proxy, which then neither caps nor meters their transfers")
+	options.config.CoreWatts = hardware.DefaultCoreMilliwatts / 1000.0
+	flags.Var(newWattsValue(&options.config.CoreWatts), "core-power", "what one busy core draws")
 	flags.Var(newDurationValue(&options.config.Validity), "validity", "how long a publication holds")
 	flags.StringVar(&options.fleetLine, "fleet", "", "a scenario's fleet line, as `JSON`, in place of the other fleet flags")
 	applyOrbitFlags := addFleetFlags(command, &options.config.Fleet)

@@ -35,6 +35,8 @@ type cell struct {
 	isDrawPending bool
 	// reportedHeat is the highest job heat that the hardware may hold: the last confirmed, or one sent since.
 	reportedHeat atomic.Int64
+	// corePower is the sensed draw of one busy core, or 0.
+	corePower atomic.Int64
 	// timerAt and timerIndex are guarded by the timer queue's mutex.
 	timerAt    int64
 	timerIndex int
@@ -205,7 +207,9 @@ func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
 }
 
 func (c *cell) SetPowerShare(taskID uint64, share float64) {
-	c.workspaces[taskID].instance.SetPowerShare(share)
+	w := c.workspaces[taskID]
+	c.holdToGrant(w, share)
+	w.instance.SetPowerShare(share)
 }
 
 func (c *cell) SetDraw(draw core.Draw) {

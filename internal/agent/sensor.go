@@ -38,6 +38,8 @@ type sensor struct {
 	changedCells      []*cell
 	events            []*umbrav1.JobEvent
 	droppedEventCount int
+	// programs holds the meters of the running programs, by cell and task ID.
+	programs map[*cell]map[uint64]*programMeter
 
 	// Only the sender of the current stream uses the rest. unconfirmedEvents are
 	// those of the last request, and confirmedEventCount events precede them.
@@ -46,7 +48,7 @@ type sensor struct {
 }
 
 func newSensor(a *agent) *sensor {
-	return &sensor{agent: a, queued: newSignal()}
+	return &sensor{agent: a, queued: newSignal(), programs: map[*cell]map[uint64]*programMeter{}}
 }
 
 func (s *sensor) getBackplane() (address string, key []byte) {
@@ -159,6 +161,7 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 
 func (s *sensor) applyReading(sensed *umbrav1.CellReading) {
 	if c := s.agent.cellsByName[sensed.Cell]; c != nil {
+		c.corePower.Store(max(0, sensed.CorePowerMilliwatts))
 		c.setReading(core.Reading{
 			Power:    max(0, sensed.PowerLimitMilliwatts-sensed.SafetyPowerMilliwatts),
 			Heat:     max(0, sensed.HeatLimitMilliwatts-sensed.SafetyHeatMilliwatts),
@@ -229,11 +232,13 @@ func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	request := &umbrav1.SenseRequest{
 		Number: s.requestNumber.Add(1), BootId: s.agent.record.BootId, JobEvents: s.unconfirmedEvents, JobEventOffset: s.confirmedEventCount,
 	}
+	s.meterPrograms()
 	for _, c := range takeBatch(&s.changedCells, nil, s.queued) {
 		c.isDrawPending = false
 		c.reportedHeat.Store(max(c.reportedHeat.Load(), c.pendingDraw.Heat))
 		request.Draws = append(request.Draws, &umbrav1.CellDraw{
 			Cell: c.name, JobPowerMilliwatts: c.pendingDraw.Power, JobHeatMilliwatts: c.pendingDraw.Heat, MaxReceivedBytes: c.flowControl.takeLimit(),
+			Programs: s.listProgramLoads(c),
 		})
 	}
 	return request

@@ -84,6 +84,7 @@ type Writer struct {
 }
 
 // NewWriter continues stream in directory under a new epoch, with an empty segment.
+// After a failed start of the same instance, it continues after what that wrote.
 func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
 	entries, err := os.ReadDir(directory)
 	if err != nil {
@@ -98,6 +99,9 @@ func NewWriter(directory, stream string, epoch uint64) (*Writer, error) {
 		fileSizes[entry.Name()] = info.Size()
 	}
 	w := &Writer{directory: directory, stream: stream, position: Position{Epoch: epoch}, segments: SelectSegments(stream, fileSizes)}
+	if count := len(w.segments); count > 0 && w.segments[count-1].Start.Epoch == epoch {
+		w.position = w.segments[count-1].End()
+	}
 	return w, w.startSegment()
 }
 
@@ -133,6 +137,9 @@ func (w *Writer) appendToSegment(data []byte) (int, error) {
 }
 
 func (w *Writer) startSegment() error {
+	if count := len(w.segments); count > 0 && w.segments[count-1].Start == w.position {
+		w.segments = w.segments[:count-1] // It is empty, and is opened again.
+	}
 	var keptBytes int64
 	for _, segment := range w.segments {
 		keptBytes += segment.Size
@@ -145,7 +152,7 @@ func (w *Writer) startSegment() error {
 		w.segments = w.segments[1:]
 	}
 	segment := Segment{Stream: w.stream, Start: w.position}
-	file, err := os.OpenFile(filepath.Join(w.directory, segment.FileName()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(w.directory, segment.FileName()), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

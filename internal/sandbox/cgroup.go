@@ -36,6 +36,8 @@ var claimCgroup = sync.OnceValues(func() (string, error) {
 	}
 	// A cgroup that divides its memory among children may hold no process itself.
 	err = errors.Join(os.MkdirAll(directory+"/agent", 0o755), writeControlFile(directory+"/agent/cgroup.procs", processID))
+	// With the CPU controller, the agent and each job get equal shares, however many threads they have.
+	_ = writeControlFile(directory+"/cgroup.subtree_control", "+cpu")
 	return directory, errors.Join(err, writeControlFile(directory+"/cgroup.subtree_control", "+memory"))
 })
 

@@ -1,13 +1,12 @@
 package sandbox
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +14,9 @@ import (
 // maxEvasionCount is how many consecutive scans of a frozen job may find a thread
 // that is not traced. A job that forks needs two or three.
 const maxEvasionCount = 1000
+
+// unprovenVforkDelay is how long a thread must sleep in vfork to count as stopped without a child that shares its memory.
+const unprovenVforkDelay = time.Second
 
 // freezer stops the job's threads by tracing them. A job can end a SIGSTOP, with
 // a timer that sends SIGCONT, but only the tracer can end a ptrace stop. Threads
@@ -28,6 +30,8 @@ type freezer struct {
 	// pendingSignals holds each thread that has reported its stop, with the signal that it was about to handle, or 0.
 	pendingSignals map[int]unix.Signal
 	evasionCount   int
+	// vforkSeenAt holds when each thread was first found asleep in vfork.
+	vforkSeenAt map[int]time.Time
 }
 
 // freeze asks every thread to stop. The caller repeats it until isQuiescent is set.
@@ -38,7 +42,7 @@ func (f *freezer) freeze() error {
 	threadIDs := listJobThreads()
 	isQuiescent, hasUntraced := true, false
 	for _, threadID := range threadIDs {
-		isStopped, wasTraced := stopThread(threadID)
+		isStopped, wasTraced := f.stopThread(threadID)
 		isQuiescent, hasUntraced = isQuiescent && isStopped, hasUntraced || !wasTraced
 	}
 	// A thread may have forked and exited between the listing and its turn.
@@ -60,7 +64,7 @@ func (f *freezer) thaw() {
 	for threadID, signal := range f.pendingSignals {
 		_ = callPtrace(unix.PTRACE_DETACH, threadID, uintptr(signal)) // fails only if the thread was killed
 	}
-	f.isFrozen, f.isQuiescent, f.pendingSignals = false, false, nil
+	*f = freezer{}
 }
 
 // recordStop takes the wait status of a traced thread that has stopped.
@@ -79,23 +83,22 @@ func (f *freezer) recordStop(threadID int, status unix.WaitStatus) {
 
 // stopThread interrupts a thread, and reports whether it had stopped or exited
 // already, and whether an earlier call had reached it.
-func stopThread(threadID int) (isStopped, wasTraced bool) {
+func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if _, err := unix.PtraceGetEventMsg(threadID); err == nil { // succeeds only in a ptrace stop
 		return true, true
 	}
-	// With these options, a child of a traced thread starts stopped.
-	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE
+	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
+	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
 	isNew := callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
 	isTraced := unix.PtraceInterrupt(threadID) == nil
 	if isNew {
 		return false, false
 	}
-	directory := "/proc/" + strconv.Itoa(threadID)
-	state, _, _ := strings.Cut(readFields(directory + "/status")["State"], " ")
-	if state == "Z" || state == "X" {
+	thread, _ := parseProcess(threadID, readText(getThreadDirectory(threadID)+"/stat"))
+	if thread.state == "Z" || thread.state == "X" {
 		return true, true
 	}
-	return isTraced && state == "D" && isWaitingInVfork(directory), isTraced
+	return isTraced && thread.state == "D" && f.isWaitingForVforkChild(threadID), isTraced
 }
 
 func callPtrace(request, threadID int, data uintptr) error {
@@ -105,23 +108,36 @@ func callPtrace(request, threadID int, data uintptr) error {
 	return nil
 }
 
-func listJobThreads() (threadIDs []int) {
-	for _, process := range listJobProcesses() {
-		paths, _ := filepath.Glob(process + "/task/*")
-		for _, path := range paths {
-			threadID, _ := strconv.Atoi(filepath.Base(path))
-			threadIDs = append(threadIDs, threadID)
+// isWaitingForVforkChild reports whether a sleeping thread waits for a child to call exec. It
+// cannot stop while that child is stopped, and stops before it runs again. A thread also sleeps
+// while it creates a process, and that child would start untraced, so the child must exist.
+func (f *freezer) isWaitingForVforkChild(threadID int) bool {
+	directory := getThreadDirectory(threadID)
+	if !isVforkCall(readText(directory + "/syscall")) {
+		return false
+	}
+	for child := range strings.FieldsSeq(readText(directory + "/children")) {
+		if sharesAddressSpace(threadID, int(parseInteger(child))) {
+			return true
 		}
 	}
-	return threadIDs
+	if f.vforkSeenAt == nil {
+		f.vforkSeenAt = map[int]time.Time{}
+	}
+	if f.vforkSeenAt[threadID].IsZero() {
+		f.vforkSeenAt[threadID] = time.Now()
+	}
+	return time.Since(f.vforkSeenAt[threadID]) >= unprovenVforkDelay
 }
 
-// isWaitingInVfork reports whether a thread waits for a child to call exec. It
-// cannot stop while that child is stopped, and stops before it runs again.
-func isWaitingInVfork(threadDirectory string) bool {
-	content, _ := os.ReadFile(threadDirectory + "/syscall")
-	text, _, _ := bytes.Cut(content, []byte(" "))
-	number, err := strconv.Atoi(string(text))
+// isVforkCall takes the content of /proc/PID/syscall. The filter refuses clone3, whose flags are not among its arguments.
+func isVforkCall(call string) bool {
 	const amd64Vfork = 58 // arm64 has none, and uses the number for no blocking call
-	return err == nil && (number == unix.SYS_CLONE || number == unix.SYS_CLONE3 || number == amd64Vfork)
+	fields := strings.Fields(call)
+	if len(fields) < 2 {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[1], 0, 64)
+	number := parseInteger(fields[0])
+	return number == amd64Vfork || number == unix.SYS_CLONE && flags&unix.CLONE_VFORK != 0
 }

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -13,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 // The new root is assembled at stagingRoot. Any directory would do, because the
@@ -43,6 +44,9 @@ func isolate(config setup) error {
 		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
 		lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount),
 		lowerLimit(unix.RLIMIT_CORE, 0),
+		// With these, the job cannot leave the scheduling policy that it starts with.
+		lowerLimit(unix.RLIMIT_NICE, 0),
+		lowerLimit(unix.RLIMIT_RTPRIO, 0),
 		os.Chdir(WorkingDirectory),
 	)
 }
@@ -61,11 +65,13 @@ func changeOwner(directory string, ownerID int) error {
 	if ownerID == os.Geteuid() {
 		return nil
 	}
-	return filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+	return filetree.Walk(directory, func(entry *filetree.Entry, err error) error {
 		if err != nil {
 			return err
 		}
-		return os.Lchown(path, ownerID, ownerID)
+		return entry.Call("chown", func(parent int) error {
+			return unix.Fchownat(parent, entry.Name, ownerID, ownerID, unix.AT_SYMLINK_NOFOLLOW)
+		})
 	})
 }
 
@@ -180,10 +186,11 @@ func mountFileSystem(kind, target, options string) error {
 // populateRoot creates, in the current directory, what is not from the host.
 func populateRoot(memoryBytes int64) error {
 	return errors.Join(
-		mountFileSystem("proc", "proc", ""),
+		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
+		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
 		// An inode takes about 1 KiB of kernel memory.
-		mountFileSystem("tmpfs", "tmp", fmt.Sprintf("mode=1777,size=%d,nr_inodes=%d", memoryBytes, 16+memoryBytes/4096)),
-		os.Symlink("/tmp", "dev/shm"),
+		mountFileSystem("tmpfs", "."+temporaryDirectory, fmt.Sprintf("mode=1777,size=%d,nr_inodes=%d", memoryBytes, 16+memoryBytes/4096)),
+		os.Symlink(temporaryDirectory, "dev/shm"),
 		os.Symlink("/proc/self/fd", "dev/fd"),
 		os.Symlink("/proc/self/fd/0", "dev/stdin"),
 		os.Symlink("/proc/self/fd/1", "dev/stdout"),

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
 )
 
 // The paths that a command sees.
@@ -12,6 +14,8 @@ const (
 	WorkingDirectory = "/umbra/state"
 	// ExecutablePath is the binary that started the sandbox.
 	ExecutablePath = "/umbra/bin/umbra"
+
+	temporaryDirectory = "/tmp"
 )
 
 const (
@@ -43,7 +47,7 @@ type Spec struct {
 	ReadOnlyMounts map[string]string
 	// StorageBytes bounds the data in StateDirectory.
 	StorageBytes int64
-	// MemoryBytes bounds anonymous and shared memory, /tmp included.
+	// MemoryBytes bounds anonymous and shared memory, /tmp, page tables, and the buffers of pipes and sockets.
 	MemoryBytes int64
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.
 	AllowNetwork bool
@@ -64,12 +68,14 @@ type setup struct {
 type order struct {
 	// Share is the fraction of the time that the job may run.
 	Share float64
+	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
+	CoreLimit float64
 	// ExpiresAt is the value of readMonotonicClock from which Share is void. It is
 	// absolute, so that an order gains nothing from waiting in the socket.
 	ExpiresAt time.Duration
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64
-	// Signal, when it first is nonzero, is sent to every process of the job.
+	// Signal, when it first is nonzero, is sent to the command, if that has started.
 	Signal unix.Signal
 }
 
@@ -83,9 +89,10 @@ func readMonotonicClock() time.Duration {
 
 // event is a message from the supervisor. The first one ends the setup.
 type event struct {
-	SetupError  string `json:",omitempty"`
-	PauseNumber uint64 `json:",omitempty"`
-	Exit        *Exit  `json:",omitempty"`
+	SetupError  string        `json:",omitempty"`
+	PauseNumber uint64        `json:",omitempty"`
+	Usage       *driver.Usage `json:",omitempty"`
+	Exit        *Exit         `json:",omitempty"`
 }
 
 // Exit is how a command ended.
@@ -94,4 +101,6 @@ type Exit struct {
 	Code int
 	// Failure is nonempty if the command could not start, or broke a limit.
 	Failure string
+	// IsHostFault is set if the host, and not the job, caused the end. The job may succeed if it runs again.
+	IsHostFault bool
 }

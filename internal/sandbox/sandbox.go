@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
 )
 
 // Sandbox is a running supervisor. It is safe for concurrent use.
@@ -27,6 +29,7 @@ type Sandbox struct {
 
 	mutex           sync.Mutex
 	order           order
+	usage           driver.Usage
 	lastPauseNumber uint64
 	paused          chan struct{} // closed when order.PauseNumber is reported
 }
@@ -135,12 +138,18 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		if received.PauseNumber != 0 && received.PauseNumber == s.order.PauseNumber {
 			close(s.paused)
 		}
+		if received.Usage != nil {
+			s.usage = *received.Usage
+		}
 		s.mutex.Unlock()
 	}
 	s.control.Close()
 	// Process 1 is reaped only after every other process of its namespace.
 	err := s.supervisor.Wait()
 	unexpected := &Exit{Code: killedCode, Failure: fmt.Sprintf("the sandbox ended unexpectedly: %v", err)}
+	// No process of the job can send SIGKILL to process 1.
+	status, _ := s.supervisor.ProcessState.Sys().(syscall.WaitStatus)
+	unexpected.IsHostFault = status.Signal() == unix.SIGKILL
 	s.exit = *cmp.Or(s.cgroup.findViolation(), exit, unexpected)
 	s.cgroup.remove()
 }
@@ -207,9 +216,27 @@ func (s *Sandbox) Resume() {
 	s.updateOrder(func() { s.order.PauseNumber = 0 })
 }
 
-// Signal sends signal to every process of the job, since a shell does not forward
-// one. A stopped job handles it when it resumes. Signal does not block, and only
-// its first call has an effect.
+// SetCoreLimit bounds the job's CPU time to coreCount seconds in a second, averaged over
+// a few seconds. There is no bound while coreCount is 0. It does not block.
+func (s *Sandbox) SetCoreLimit(coreCount float64) {
+	s.updateOrder(func() { s.order.CoreLimit = coreCount })
+}
+
+// GetUsage returns the last measurement, which is at most a second old, and whether
+// the sandbox has ended. It does not block.
+func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
+	select {
+	case <-s.done:
+		hasEnded = true
+	default:
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.usage, hasEnded
+}
+
+// Signal sends signal to the command's process, if that has started. A stopped job handles
+// it when it resumes. Signal does not block, and only its first call has an effect.
 func (s *Sandbox) Signal(signal syscall.Signal) {
 	s.updateOrder(func() { s.order.Signal = cmp.Or(s.order.Signal, signal) })
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -18,69 +19,135 @@ const (
 	argumentsOffset    = 16
 	// x32Bit marks the calls of the x32 ABI, which share the architecture of amd64.
 	x32Bit = 0x40000000
+	// fileSetattrNumber is the call that does the same as FS_IOC_FSSETXATTR.
+	fileSetattrNumber = 469
 )
 
-// installFilter restricts the system calls of the calling thread and of its
-// future children. The thread must stay locked, and end with its goroutine.
-func installFilter(storageBytes int64) error {
+// preallocationRequests are the ioctls that allocate past the end of a file: FS_IOC_RESVSP,
+// FS_IOC_RESVSP64, FS_IOC_ZERO_RANGE, and FS_IOC_FSSETXATTR through an extent size hint.
+var preallocationRequests = []uint32{0x40305828, 0x4030582a, 0x40305839, 0x401c5820}
+
+// filter describes the system calls that a job may make.
+type filter struct {
+	architecture uint32
+	storageBytes int64
+	// hasListener is set if an interceptor answers calls.
+	hasListener bool
+}
+
+// installFilter restricts the system calls of the calling thread and of its future children,
+// and starts their interceptor. The thread must stay locked, and end with its goroutine.
+func installFilter(config setup) error {
 	architecture, isSupported := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	if !isSupported {
 		return fmt.Errorf("no system call filter for GOARCH=%s", runtime.GOARCH)
 	}
-	instructions, err := bpf.Assemble(buildFilter(architecture, storageBytes))
-	if err != nil {
-		return err
-	}
-	filter := make([]unix.SockFilter, len(instructions))
-	for index, raw := range instructions {
-		filter[index] = unix.SockFilter{Code: raw.Op, Jt: raw.Jt, Jf: raw.Jf, K: raw.K}
-	}
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
-	program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(program))); errno != 0 {
-		return os.NewSyscallError("seccomp", errno)
+	listener, err := filter{architecture, config.StorageBytes, true}.install()
+	if errors.Is(err, unix.EBUSY) { // A thread has one listener, and the agent's container has taken it.
+		_, err = filter{architecture, config.StorageBytes, false}.install()
+	} else if err == nil {
+		go (&interceptor{listener: listener, ownerID: config.OwnerID}).serveCalls()
 	}
-	return nil
+	return err
 }
 
-func buildFilter(architecture uint32, storageBytes int64) []bpf.Instruction {
-	allow := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
-	failWith := func(errno unix.Errno) bpf.Instruction {
-		return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
+func (f filter) install() (listener int, err error) {
+	instructions, err := bpf.Assemble(f.buildProgram())
+	if err != nil {
+		return 0, err
 	}
-	loadWord := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 4} }
-	// Each path of a rule's body returns.
-	newRule := func(number uint32, body ...bpf.Instruction) []bpf.Instruction {
-		return append([]bpf.Instruction{bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(body))}}, body...)
+	raw := make([]unix.SockFilter, len(instructions))
+	for index, instruction := range instructions {
+		raw[index] = unix.SockFilter{Code: instruction.Op, Jt: instruction.Jt, Jf: instruction.Jf, K: instruction.K}
 	}
-	program := []bpf.Instruction{
-		loadWord(architectureOffset), bpf.JumpIf{Cond: bpf.JumpEqual, Val: architecture, SkipTrue: 1}, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS},
-		loadWord(numberOffset), bpf.JumpIf{Cond: bpf.JumpLessThan, Val: x32Bit, SkipTrue: 1}, failWith(unix.ENOSYS),
+	var flags uintptr
+	if f.hasListener {
+		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
 	}
-	for _, number := range []uint32{
-		// A thread that has a tracer cannot be frozen, and io_uring works on while its job is.
-		unix.SYS_PTRACE, unix.SYS_IO_URING_SETUP,
-		// These expose much of the kernel, or state that no namespace separates.
-		unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_SYSLOG, unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY,
-	} {
-		program = append(program, newRule(number, failWith(unix.ENOSYS))...)
+	program := &unix.SockFprog{Len: uint16(len(raw)), Filter: &raw[0]}
+	result, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(program)))
+	if errno != 0 {
+		return 0, os.NewSyscallError("seccomp", errno)
 	}
-	// A checkpoint omits extended attributes, so the job sees a file system without them.
-	for _, number := range []uint32{unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT} {
-		program = append(program, newRule(number, failWith(unix.EOPNOTSUPP))...)
+	return int(result), nil
+}
+
+// block is a sequence of instructions that jumps nowhere beyond its end.
+type block = []bpf.Instruction
+
+func returnVerdict(verdict uint32) block { return block{bpf.RetConstant{Val: verdict}} }
+
+// returnErrno skips the call. An errno of 0 makes it succeed.
+func returnErrno(errno unix.Errno) block {
+	return returnVerdict(unix.SECCOMP_RET_ERRNO | uint32(errno))
+}
+
+func loadWord(offset uint32) block { return block{bpf.LoadAbsolute{Off: offset, Size: 4}} }
+
+// loadArgument loads the low half of an argument, which is all that the kernel reads of an int.
+func loadArgument(index uint32) block { return loadWord(argumentsOffset + 8*index) }
+
+// branchIf runs body if the loaded word compares to value by condition.
+func branchIf(condition bpf.JumpTest, value uint32, body ...block) block {
+	instructions := slices.Concat(body...)
+	return append(block{bpf.JumpIf{Cond: condition, Val: value, SkipFalse: uint8(len(instructions))}}, instructions...)
+}
+
+// matchAny runs body, each path of which must return, if the loaded word is one of values.
+func matchAny(values []uint32, body ...block) (program block) {
+	for _, value := range values {
+		program = append(program, branchIf(bpf.JumpEqual, value, body...)...)
 	}
-	const lengthOffset = argumentsOffset + 3*8
-	return slices.Concat(program,
+	return program
+}
+
+func (f filter) buildProgram() block {
+	allow, intercept := returnVerdict(unix.SECCOMP_RET_ALLOW), returnVerdict(unix.SECCOMP_RET_USER_NOTIF)
+	schedulingVerdict, memoryFileVerdict := intercept, intercept
+	if !f.hasListener {
+		schedulingVerdict, memoryFileVerdict = allow, returnErrno(unix.ENOSYS)
+	}
+	return slices.Concat(
+		loadWord(architectureOffset), branchIf(bpf.JumpNotEqual, f.architecture, returnVerdict(unix.SECCOMP_RET_KILL_PROCESS)),
+		loadWord(numberOffset), branchIf(bpf.JumpGreaterOrEqual, x32Bit, returnErrno(unix.ENOSYS)),
+		matchAny([]uint32{
+			// A thread that has a tracer cannot be frozen, and asynchronous I/O continues while its job is.
+			unix.SYS_PTRACE, unix.SYS_IO_URING_SETUP, unix.SYS_IO_SETUP,
+			// The freezer must see the flags of a clone, and the supervisor every page. C libraries fall back to clone.
+			unix.SYS_CLONE3, unix.SYS_MEMFD_SECRET,
+			// These expose much of the kernel, or state that no namespace separates.
+			unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_SYSLOG, unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY,
+		}, returnErrno(unix.ENOSYS)),
+		// A checkpoint omits extended attributes, so the job sees a file system without them.
+		matchAny([]uint32{unix.SYS_SETXATTR, unix.SYS_LSETXATTR, unix.SYS_FSETXATTR, unix.SYS_SETXATTRAT, fileSetattrNumber}, returnErrno(unix.EOPNOTSUPP)),
+		matchAny([]uint32{unix.SYS_SETSID, unix.SYS_SCHED_SETAFFINITY}, schedulingVerdict),
+		branchIf(bpf.JumpEqual, unix.SYS_MEMFD_CREATE, memoryFileVerdict),
 		// A job that is the agent's user could otherwise lower the supervisor's limits.
-		newRule(unix.SYS_PRLIMIT64, loadWord(argumentsOffset), bpf.JumpIf{Cond: bpf.JumpEqual, SkipTrue: 1}, failWith(unix.EPERM), allow),
-		// One fallocate could fill the disk between two checks of the storage.
-		newRule(unix.SYS_FALLOCATE,
-			loadWord(argumentsOffset+8), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.FALLOC_FL_PUNCH_HOLE, SkipTrue: 6},
-			loadWord(lengthOffset+4), bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(storageBytes >> 32), SkipTrue: 3},
-			bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(storageBytes >> 32), SkipFalse: 3},
-			loadWord(lengthOffset), bpf.JumpIf{Cond: bpf.JumpGreaterThan, Val: uint32(storageBytes), SkipFalse: 1},
-			failWith(unix.EDQUOT), allow),
-		[]bpf.Instruction{allow})
+		branchIf(bpf.JumpEqual, unix.SYS_PRLIMIT64, loadArgument(0), branchIf(bpf.JumpEqual, 0, allow), returnErrno(unix.EPERM)),
+		// Some families, such as AF_VSOCK, ignore the network namespace. Name resolution lists addresses through netlink.
+		matchAny([]uint32{unix.SYS_SOCKET, unix.SYS_SOCKETPAIR},
+			loadArgument(0), matchAny([]uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}, allow),
+			branchIf(bpf.JumpEqual, unix.AF_NETLINK, loadArgument(2), branchIf(bpf.JumpEqual, unix.NETLINK_ROUTE, allow)),
+			returnErrno(unix.EAFNOSUPPORT)),
+		branchIf(bpf.JumpEqual, unix.SYS_IOCTL, loadArgument(1), matchAny(preallocationRequests, returnErrno(unix.EOPNOTSUPP)), allow),
+		branchIf(bpf.JumpEqual, unix.SYS_FALLOCATE, f.buildFallocateRule()),
+		allow)
+}
+
+// buildFallocateRule keeps a job from allocating past the end of a file, where its storage is not
+// counted, and from filling the disk with one call between two checks of its storage.
+func (f filter) buildFallocateRule() block {
+	const modeIndex, lengthIndex = 1, 3
+	allow, refuse := returnVerdict(unix.SECCOMP_RET_ALLOW), returnErrno(unix.EDQUOT)
+	return slices.Concat(
+		loadArgument(modeIndex), branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_PUNCH_HOLE, allow),
+		branchIf(bpf.JumpEqual, unix.FALLOC_FL_KEEP_SIZE, returnErrno(0)), // It changes neither content nor size.
+		branchIf(bpf.JumpBitsSet, unix.FALLOC_FL_KEEP_SIZE, returnErrno(unix.EOPNOTSUPP)),
+		loadWord(argumentsOffset+8*lengthIndex+4),
+		branchIf(bpf.JumpGreaterThan, uint32(f.storageBytes>>32), refuse), branchIf(bpf.JumpLessThan, uint32(f.storageBytes>>32), allow),
+		loadArgument(lengthIndex), branchIf(bpf.JumpGreaterThan, uint32(f.storageBytes), refuse),
+		allow)
 }

@@ -15,12 +15,18 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
 )
 
 const (
 	// A throttled job runs for its share of each throttlePeriod.
 	throttlePeriod     = 100 * time.Millisecond
 	freezePollInterval = time.Millisecond
+	// usageInterval is the least time between two reports of the usage. Each renewal of the lease causes one.
+	usageInterval = leaseRenewalInterval / 2
+	// cpuCheckCostRatio bounds the share of a core that measuring the CPU time of very many processes takes.
+	cpuCheckCostRatio = 2
 
 	signalCodeBase = 128
 	killedCode     = signalCodeBase + int(unix.SIGKILL)
@@ -38,19 +44,27 @@ func init() {
 
 // supervisor is process 1 of a sandbox.
 type supervisor struct {
-	setup   setup
-	encoder *json.Encoder
-	orders  chan order
-	// violations receives the limit violations. The first wins.
-	violations chan Exit
+	setup       setup
+	encoder     *json.Encoder
+	orders      chan order
+	inspections chan inspection
 	// childSignals receives SIGCHLD, for each exit and each ptrace stop.
 	childSignals chan os.Signal
 	freezer      freezer
+	memory       memoryMeter
+	storage      storageMeter
+	cpu          cpuMeter
+	budget       cpuBudget
 
 	order               order
 	commandPID          int
 	startedAt           time.Time // zero until the command starts
 	reportedPauseNumber uint64
+	pendingInspections  []inspection
+	// createdAt and reportedAt are values of readMonotonicClock.
+	createdAt, reportedAt time.Duration
+	// hostKillCount is countHostKills at the start of the command.
+	hostKillCount int64
 }
 
 func runSupervisor() {
@@ -60,7 +74,8 @@ func runSupervisor() {
 	control := os.NewFile(controlDescriptor, "control")
 	decoder := json.NewDecoder(control)
 	s := &supervisor{
-		encoder: json.NewEncoder(control), orders: make(chan order), violations: make(chan Exit, 1), childSignals: make(chan os.Signal, 1),
+		encoder: json.NewEncoder(control), orders: make(chan order), inspections: make(chan inspection), childSignals: make(chan os.Signal, 1),
+		createdAt: readMonotonicClock(),
 	}
 	signal.Notify(s.childSignals, unix.SIGCHLD)
 	err := decoder.Decode(&s.setup)
@@ -82,7 +97,8 @@ func runSupervisor() {
 		}
 	}()
 	exit := s.superviseJob()
-	s.sendEvent(event{Exit: &exit})
+	_ = unix.Kill(-1, unix.SIGKILL) // fails only if no process is left
+	s.sendEvent(event{Exit: &exit, Usage: s.measureUsage()})
 }
 
 func (s *supervisor) sendEvent(e event) {
@@ -91,59 +107,94 @@ func (s *supervisor) sendEvent(e event) {
 	}
 }
 
+func (s *supervisor) measureUsage() *driver.Usage {
+	s.cpu.measure()
+	s.reportedAt = readMonotonicClock()
+	return &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
+}
+
 func (s *supervisor) superviseJob() Exit {
 	timer := time.NewTimer(throttlePeriod)
 	for {
 		select {
 		case received := <-s.orders:
-			if received.Signal != s.order.Signal {
-				_ = unix.Kill(-1, received.Signal) // fails only if the job has no process
+			if received.Signal != s.order.Signal && s.commandPID != 0 {
+				_ = unix.Kill(s.commandPID, received.Signal) // cannot fail, since the command is not reaped yet
 			}
 			s.order = received
+		case request := <-s.inspections:
+			s.pendingInspections = append(s.pendingInspections, request)
 		case <-timer.C:
 		case <-s.childSignals:
 			if exit := s.collectChildren(); exit != nil {
 				return *exit
 			}
 			continue
-		case exit := <-s.violations:
-			return exit
 		}
 		delay, exit := s.followOrder()
 		if exit != nil {
 			return *exit
 		}
 		timer.Reset(delay)
+		if readMonotonicClock() >= s.reportedAt+usageInterval {
+			s.sendEvent(event{Usage: s.measureUsage()})
+		}
 	}
 }
 
 // followOrder runs or stops the job, and returns when to call it again.
 func (s *supervisor) followOrder() (time.Duration, *Exit) {
-	if s.order.PauseNumber != 0 || s.order.Share <= 0 || readMonotonicClock() >= s.order.ExpiresAt {
+	if s.order.PauseNumber != 0 || s.order.Share <= 0 || readMonotonicClock() >= s.order.ExpiresAt || len(s.pendingInspections) > 0 {
 		return s.holdJob()
 	}
 	if s.startedAt.IsZero() {
 		if err := s.startCommand(); err != nil {
-			return 0, &Exit{Code: notStartedCode, Failure: fmt.Sprintf("start command: %v", err)}
+			return 0, &Exit{Code: notStartedCode, Failure: fmt.Sprintf("start command: %v", err), IsHostFault: driver.IsExhaustion(err)}
 		}
 		s.startedAt = time.Now()
 	}
+	hasBudget, budgetDelay := s.checkBudget()
 	elapsed := time.Since(s.startedAt) % throttlePeriod
-	if runTime := time.Duration(s.order.Share * float64(throttlePeriod)); elapsed < runTime {
+	if runTime := scaleDuration(throttlePeriod, s.order.Share); elapsed < runTime && hasBudget {
 		s.freezer.thaw()
-		return runTime - elapsed, nil
+		return min(runTime-elapsed, budgetDelay), nil
 	}
 	delay, exit := s.holdJob()
+	if !hasBudget {
+		return min(delay, budgetDelay), exit
+	}
 	return min(delay, throttlePeriod-elapsed), exit
 }
 
-// holdJob keeps the job stopped, and reports a pause once it has taken effect.
+// checkBudget reports whether the job is within its core limit, and when that may change.
+func (s *supervisor) checkBudget() (hasBudget bool, delay time.Duration) {
+	startedAt := readMonotonicClock()
+	if s.order.CoreLimit <= 0 || s.order.CoreLimit >= float64(runtime.NumCPU()) {
+		s.budget = cpuBudget{}
+		return true, math.MaxInt64
+	}
+	threadCount := s.cpu.measure()
+	s.budget.update(startedAt, s.cpu.total, sustainedCoreShare*s.order.CoreLimit)
+	delay = s.budget.computeDelay(min(threadCount, runtime.NumCPU()))
+	return !s.budget.isExhausted, max(delay, cpuCheckCostRatio*(readMonotonicClock()-startedAt))
+}
+
+// holdJob keeps the job stopped. Once that has taken effect, it runs the inspections and reports a pause.
 func (s *supervisor) holdJob() (time.Duration, *Exit) {
 	if err := s.freezer.freeze(); err != nil {
 		return 0, &Exit{Code: killedCode, Failure: err.Error()}
 	}
 	if !s.freezer.isQuiescent {
 		return freezePollInterval, nil
+	}
+	if len(s.pendingInspections) > 0 {
+		request := s.pendingInspections[0]
+		if exit := request.check(); exit != nil {
+			return 0, exit
+		}
+		s.pendingInspections = s.pendingInspections[1:]
+		close(request.passed)
+		return 0, nil
 	}
 	if s.order.PauseNumber != 0 && s.order.PauseNumber != s.reportedPauseNumber {
 		s.reportedPauseNumber = s.order.PauseNumber
@@ -162,7 +213,9 @@ func (s *supervisor) startCommand() error {
 	if err != nil && !errors.Is(err, exec.ErrDot) {
 		return err
 	}
-	// The filter belongs to the thread that forks, which therefore is not the freezer's.
+	s.hostKillCount, s.memory.limitBytes = countHostKills(), s.setup.MemoryBytes
+	s.storage.measure() // The next measurement counts the job's growth from this one.
+	// The filter and the scheduling policy belong to the thread that forks, which therefore is not the freezer's.
 	forked := make(chan error)
 	go func() {
 		runtime.LockOSThread()
@@ -171,14 +224,18 @@ func (s *supervisor) startCommand() error {
 	if err := <-forked; err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	go s.setup.monitorMemory(s.violations)
-	go s.setup.monitorStorage(s.violations)
+	go s.monitorMemory()
+	go s.monitorStorage()
 	return nil
 }
 
 func (s *supervisor) forkCommand(path string) (err error) {
-	if err := installFilter(s.setup.StorageBytes); err != nil {
+	if err := installFilter(s.setup); err != nil {
 		return err
+	}
+	// One thread of the agent or the supervisor outweighs 340 of the job's.
+	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
+		return os.NewSyscallError("sched_setattr", err)
 	}
 	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: s.setup.OwnerID, Size: 1}}
 	s.commandPID, err = syscall.ForkExec(path, s.setup.Command, &syscall.ProcAttr{
@@ -205,8 +262,15 @@ func (s *supervisor) collectChildren() *Exit {
 			if status.Signaled() {
 				exit.Code = signalCodeBase + int(status.Signal())
 			}
+			// A shell passes on the status of a killed child.
+			if exit.Code == killedCode && countHostKills() > s.hostKillCount {
+				exit.Failure, exit.IsHostFault = "the host ran out of memory, and its kernel killed the job", true
+			}
 			// A short job may break the limit between two checks.
-			return cmp.Or(s.setup.checkStorage(), exit)
+			return cmp.Or(s.checkStorage(), exit)
 		}
 	}
 }
+
+// countHostKills returns how many processes the kernel has killed for lack of memory, in any cgroup.
+func countHostKills() int64 { return sumFields("/proc/vmstat", "oom_kill") }

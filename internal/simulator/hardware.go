@@ -78,6 +78,7 @@ func (s *Simulator) takeReadings(session *session) []*umbrav1.CellReading {
 			Cell: cell.name, PowerLimitMilliwatts: cell.limits.PowerMilliwatts, HeatLimitMilliwatts: cell.limits.HeatMilliwatts,
 			SafetyPowerMilliwatts: scenario.ToMilliwatts(fleet.SafetyPowerWatts), SafetyHeatMilliwatts: scenario.ToMilliwatts(fleet.SafetyHeatWatts),
 			BackplaneBitsPerSecond: int64(fleet.BackplaneBitsPerSecond), TransferHeatMilliwatts: scenario.ToMilliwatts(fleet.TransferHeatWatts),
+			CorePowerMilliwatts: s.getCoreMilliwatts(),
 		})
 	}
 	clear(session.changedCells)
@@ -114,8 +115,9 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 		if cell.session == session {
 			cell.maxReceivedBytes = draw.MaxReceivedBytes
 		}
-		if cell.session == session && (cell.jobPowerMilliwatts != draw.JobPowerMilliwatts || cell.jobHeatMilliwatts != draw.JobHeatMilliwatts) {
-			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = draw.JobPowerMilliwatts, draw.JobHeatMilliwatts
+		powerMilliwatts, heatMilliwatts := s.meterJobs(draw)
+		if cell.session == session && (cell.jobPowerMilliwatts != powerMilliwatts || cell.jobHeatMilliwatts != heatMilliwatts) {
+			cell.jobPowerMilliwatts, cell.jobHeatMilliwatts = powerMilliwatts, heatMilliwatts
 			cell.transferHeatMilliwatts = s.measureTransferHeat(cellIndex, now) // The meter's tick may be overdue.
 			s.recordSample(cell, now)
 		}

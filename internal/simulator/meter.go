@@ -1,9 +1,11 @@
 package simulator
 
 import (
+	"cmp"
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/hardware"
 	"github.com/kobalt-orbital/umbra/internal/backplane"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
@@ -100,6 +102,20 @@ func (s *Simulator) measureTransferHeat(cellIndex int, now time.Time) (heatMilli
 	fullRateBytes := fleet.BackplaneBitsPerSecond / 8 * heatWindow.Seconds()
 	// Whole watts are the meter's resolution. They keep a trickle of bytes from producing samples.
 	return 1000 * int64(fleet.TransferHeatWatts*min(1, float64(byteCount)/fullRateBytes))
+}
+
+func (s *Simulator) getCoreMilliwatts() int64 {
+	return cmp.Or(scenario.ToMilliwatts(s.config.CoreWatts), hardware.DefaultCoreMilliwatts)
+}
+
+// meterJobs returns the draw and heat of a cell's jobs. A program draws the greater of
+// its grant and its CPU time, and all that it draws beyond its grant becomes heat.
+func (s *Simulator) meterJobs(draw *umbrav1.CellDraw) (powerMilliwatts, heatMilliwatts int64) {
+	var excessMilliwatts int64
+	for _, program := range draw.Programs {
+		excessMilliwatts += max(0, program.Millicores*s.getCoreMilliwatts()/1000-program.GrantedMilliwatts)
+	}
+	return draw.JobPowerMilliwatts + excessMilliwatts, draw.JobHeatMilliwatts + excessMilliwatts
 }
 
 // meterCell returns a cell's total draw and heat. Under a limit below the safety share, safety loads get the limit.

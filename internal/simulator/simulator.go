@@ -38,6 +38,8 @@ type Config struct {
 	Telemetry     umbrav1.TelemetryServiceClient
 	// Validity is how long a publication holds. It is refreshed after a third of that. Zero selects DefaultValidity.
 	Validity time.Duration
+	// CoreWatts is the draw of one busy core. Zero selects hardware.DefaultCoreMilliwatts.
+	CoreWatts float64
 	// BackplaneAddress is where agents reach the listener that is passed to Run.
 	BackplaneAddress string
 	// HasDirectTransfers has cells connect to each other, as on real hardware. It is off because

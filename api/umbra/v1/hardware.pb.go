@@ -328,8 +328,11 @@ type CellReading struct {
 	// The heat that the cell gains while it receives at the full backplane rate.
 	// It is proportional to the rate.
 	TransferHeatMilliwatts int64 `protobuf:"varint,7,opt,name=transfer_heat_milliwatts,json=transferHeatMilliwatts,proto3" json:"transfer_heat_milliwatts,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// What one busy core draws; 7.5 W if zero. The agent holds each program to the
+	// CPU time that its granted power pays for.
+	CorePowerMilliwatts int64 `protobuf:"varint,8,opt,name=core_power_milliwatts,json=corePowerMilliwatts,proto3" json:"core_power_milliwatts,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CellReading) Reset() {
@@ -411,6 +414,13 @@ func (x *CellReading) GetTransferHeatMilliwatts() int64 {
 	return 0
 }
 
+func (x *CellReading) GetCorePowerMilliwatts() int64 {
+	if x != nil {
+		return x.CorePowerMilliwatts
+	}
+	return 0
+}
+
 // CellDraw is the present total of a cell's jobs, without the safety share and
 // without transfer heat.
 type CellDraw struct {
@@ -421,8 +431,10 @@ type CellDraw struct {
 	// Flow control: the cell's port on the backplane accepts at most this many bytes
 	// in any second, and holds back the rest. Unset means no limit.
 	MaxReceivedBytes *int64 `protobuf:"varint,4,opt,name=max_received_bytes,json=maxReceivedBytes,proto3,oneof" json:"max_received_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The programs that use CPU time. The totals above include only their granted power.
+	Programs      []*ProgramLoad `protobuf:"bytes,5,rep,name=programs,proto3" json:"programs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellDraw) Reset() {
@@ -483,6 +495,68 @@ func (x *CellDraw) GetMaxReceivedBytes() int64 {
 	return 0
 }
 
+func (x *CellDraw) GetPrograms() []*ProgramLoad {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
+// ProgramLoad is the power that one program is granted, and the CPU time that it
+// used in the last few seconds under that grant.
+type ProgramLoad struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	GrantedMilliwatts int64                  `protobuf:"varint,1,opt,name=granted_milliwatts,json=grantedMilliwatts,proto3" json:"granted_milliwatts,omitempty"`
+	// Milliseconds of CPU time in a second.
+	Millicores    int64 `protobuf:"varint,2,opt,name=millicores,proto3" json:"millicores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgramLoad) Reset() {
+	*x = ProgramLoad{}
+	mi := &file_umbra_v1_hardware_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgramLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgramLoad) ProtoMessage() {}
+
+func (x *ProgramLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_hardware_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgramLoad.ProtoReflect.Descriptor instead.
+func (*ProgramLoad) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_hardware_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProgramLoad) GetGrantedMilliwatts() int64 {
+	if x != nil {
+		return x.GrantedMilliwatts
+	}
+	return 0
+}
+
+func (x *ProgramLoad) GetMillicores() int64 {
+	if x != nil {
+		return x.Millicores
+	}
+	return 0
+}
+
 // JobEvent is something that a job instance or a holder of its checkpoint did,
 // reported by the cell on which it happened. The promise checker reads these.
 // Hardware adapters may discard them.
@@ -513,7 +587,7 @@ type JobEvent struct {
 
 func (x *JobEvent) Reset() {
 	*x = JobEvent{}
-	mi := &file_umbra_v1_hardware_proto_msgTypes[5]
+	mi := &file_umbra_v1_hardware_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +599,7 @@ func (x *JobEvent) String() string {
 func (*JobEvent) ProtoMessage() {}
 
 func (x *JobEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_hardware_proto_msgTypes[5]
+	mi := &file_umbra_v1_hardware_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +612,7 @@ func (x *JobEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEvent.ProtoReflect.Descriptor instead.
 func (*JobEvent) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_hardware_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_hardware_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobEvent) GetKind() JobEventKind {
@@ -630,7 +704,7 @@ type JobEventOutput struct {
 
 func (x *JobEventOutput) Reset() {
 	*x = JobEventOutput{}
-	mi := &file_umbra_v1_hardware_proto_msgTypes[6]
+	mi := &file_umbra_v1_hardware_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +716,7 @@ func (x *JobEventOutput) String() string {
 func (*JobEventOutput) ProtoMessage() {}
 
 func (x *JobEventOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_hardware_proto_msgTypes[6]
+	mi := &file_umbra_v1_hardware_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +729,7 @@ func (x *JobEventOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobEventOutput.ProtoReflect.Descriptor instead.
 func (*JobEventOutput) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_hardware_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_hardware_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobEventOutput) GetSequence() uint64 {
@@ -703,7 +777,7 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
 	"\x0eCellAttachment\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
-	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xee\x02\n" +
+	"\x10transfer_address\x18\x02 \x01(\tR\x0ftransferAddress\"\xa2\x03\n" +
 	"\vCellReading\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x124\n" +
 	"\x16power_limit_milliwatts\x18\x02 \x01(\x03R\x14powerLimitMilliwatts\x122\n" +
@@ -711,13 +785,20 @@ const file_umbra_v1_hardware_proto_rawDesc = "" +
 	"\x17safety_power_milliwatts\x18\x04 \x01(\x03R\x15safetyPowerMilliwatts\x124\n" +
 	"\x16safety_heat_milliwatts\x18\x05 \x01(\x03R\x14safetyHeatMilliwatts\x129\n" +
 	"\x19backplane_bits_per_second\x18\x06 \x01(\x03R\x16backplaneBitsPerSecond\x128\n" +
-	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\"\xca\x01\n" +
+	"\x18transfer_heat_milliwatts\x18\a \x01(\x03R\x16transferHeatMilliwatts\x122\n" +
+	"\x15core_power_milliwatts\x18\b \x01(\x03R\x13corePowerMilliwatts\"\xfd\x01\n" +
 	"\bCellDraw\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x120\n" +
 	"\x14job_power_milliwatts\x18\x02 \x01(\x03R\x12jobPowerMilliwatts\x12.\n" +
 	"\x13job_heat_milliwatts\x18\x03 \x01(\x03R\x11jobHeatMilliwatts\x121\n" +
-	"\x12max_received_bytes\x18\x04 \x01(\x03H\x00R\x10maxReceivedBytes\x88\x01\x01B\x15\n" +
-	"\x13_max_received_bytes\"\xfd\x02\n" +
+	"\x12max_received_bytes\x18\x04 \x01(\x03H\x00R\x10maxReceivedBytes\x88\x01\x01\x121\n" +
+	"\bprograms\x18\x05 \x03(\v2\x15.umbra.v1.ProgramLoadR\bprogramsB\x15\n" +
+	"\x13_max_received_bytes\"\\\n" +
+	"\vProgramLoad\x12-\n" +
+	"\x12granted_milliwatts\x18\x01 \x01(\x03R\x11grantedMilliwatts\x12\x1e\n" +
+	"\n" +
+	"millicores\x18\x02 \x01(\x03R\n" +
+	"millicores\"\xfd\x02\n" +
 	"\bJobEvent\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.umbra.v1.JobEventKindR\x04kind\x12&\n" +
 	"\x0ftime_unix_nanos\x18\x02 \x01(\x03R\rtimeUnixNanos\x12\x12\n" +
@@ -762,7 +843,7 @@ func file_umbra_v1_hardware_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_hardware_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_umbra_v1_hardware_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_umbra_v1_hardware_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_umbra_v1_hardware_proto_goTypes = []any{
 	(JobEventKind)(0),      // 0: umbra.v1.JobEventKind
 	(*SenseRequest)(nil),   // 1: umbra.v1.SenseRequest
@@ -770,25 +851,27 @@ var file_umbra_v1_hardware_proto_goTypes = []any{
 	(*CellAttachment)(nil), // 3: umbra.v1.CellAttachment
 	(*CellReading)(nil),    // 4: umbra.v1.CellReading
 	(*CellDraw)(nil),       // 5: umbra.v1.CellDraw
-	(*JobEvent)(nil),       // 6: umbra.v1.JobEvent
-	(*JobEventOutput)(nil), // 7: umbra.v1.JobEventOutput
-	nil,                    // 8: umbra.v1.SenseResponse.ExcessReceivedBytesEntry
+	(*ProgramLoad)(nil),    // 6: umbra.v1.ProgramLoad
+	(*JobEvent)(nil),       // 7: umbra.v1.JobEvent
+	(*JobEventOutput)(nil), // 8: umbra.v1.JobEventOutput
+	nil,                    // 9: umbra.v1.SenseResponse.ExcessReceivedBytesEntry
 }
 var file_umbra_v1_hardware_proto_depIdxs = []int32{
 	3, // 0: umbra.v1.SenseRequest.attachments:type_name -> umbra.v1.CellAttachment
 	5, // 1: umbra.v1.SenseRequest.draws:type_name -> umbra.v1.CellDraw
-	6, // 2: umbra.v1.SenseRequest.job_events:type_name -> umbra.v1.JobEvent
+	7, // 2: umbra.v1.SenseRequest.job_events:type_name -> umbra.v1.JobEvent
 	4, // 3: umbra.v1.SenseResponse.readings:type_name -> umbra.v1.CellReading
-	8, // 4: umbra.v1.SenseResponse.excess_received_bytes:type_name -> umbra.v1.SenseResponse.ExcessReceivedBytesEntry
-	0, // 5: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
-	7, // 6: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
-	1, // 7: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
-	2, // 8: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
-	8, // [8:9] is the sub-list for method output_type
-	7, // [7:8] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9, // 4: umbra.v1.SenseResponse.excess_received_bytes:type_name -> umbra.v1.SenseResponse.ExcessReceivedBytesEntry
+	6, // 5: umbra.v1.CellDraw.programs:type_name -> umbra.v1.ProgramLoad
+	0, // 6: umbra.v1.JobEvent.kind:type_name -> umbra.v1.JobEventKind
+	8, // 7: umbra.v1.JobEvent.outputs:type_name -> umbra.v1.JobEventOutput
+	1, // 8: umbra.v1.HardwareService.Sense:input_type -> umbra.v1.SenseRequest
+	2, // 9: umbra.v1.HardwareService.Sense:output_type -> umbra.v1.SenseResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_hardware_proto_init() }
@@ -803,7 +886,7 @@ func file_umbra_v1_hardware_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_hardware_proto_rawDesc), len(file_umbra_v1_hardware_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,115 @@
+package sandbox
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A job that reaches its core limit is held to this share of it, so that the
+	// bursts of cpuBudget keep its average over a few seconds within the limit.
+	sustainedCoreShare = 0.95
+	// These bound the time between two measurements of a job that is using up its budget, and of one that is not.
+	minBusyCheckInterval = 2 * time.Millisecond
+	minIdleCheckInterval = 20 * time.Millisecond
+)
+
+// processKey tells apart two processes that have had the same ID.
+type processKey struct {
+	id        int
+	startTime int64
+}
+
+// processTimes is the CPU time of a process, and of the descendants that it has reaped.
+type processTimes struct{ own, children time.Duration }
+
+// cpuMeter sums the CPU time of all the processes that a job has had. A process
+// that exits between two samples shows only in the times of the one that reaps it.
+type cpuMeter struct {
+	total    time.Duration
+	previous map[processKey]processTimes
+	// unreaped is the counted time of exited processes that no other's times include yet.
+	unreaped time.Duration
+}
+
+func (m *cpuMeter) addSample(sample map[processKey]processTimes) {
+	for key, times := range m.previous {
+		if _, isAlive := sample[key]; !isAlive {
+			m.unreaped += times.own + times.children
+		}
+	}
+	for key, times := range sample {
+		m.total += times.own - m.previous[key].own
+		m.unreaped -= times.children - m.previous[key].children
+	}
+	if m.unreaped < 0 {
+		m.total, m.unreaped = m.total-m.unreaped, 0
+	}
+	m.previous = sample
+}
+
+// measure updates the total, and returns the number of the job's threads.
+func (m *cpuMeter) measure() (threadCount int) {
+	var reaped unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_CHILDREN, &reaped) // fails only for an invalid argument
+	sample := map[processKey]processTimes{{id: 1}: {children: time.Duration(reaped.Utime.Nano() + reaped.Stime.Nano())}}
+	// Every childTime is read before any clock, so no process is both in the sample and in its parent's times.
+	for _, p := range listJobProcesses() {
+		const schedulerClock = 2 // as clock_getcpuclockid(3) encodes it
+		var own unix.Timespec
+		if unix.ClockGettime(^int32(p.id)<<3|schedulerClock, &own) == nil {
+			sample[processKey{p.id, p.startTime}] = processTimes{time.Duration(own.Nano()), p.childTime}
+			threadCount += p.threadCount
+		}
+	}
+	m.addSample(sample)
+	return threadCount
+}
+
+// cpuBudget is a token bucket of CPU time that holds one throttlePeriod of its rate.
+// What a job uses beyond it between two measurements is a debt that the job waits out.
+type cpuBudget struct {
+	// rate is in cores.
+	rate float64
+	// deficit is how far the bucket is from full.
+	deficit     time.Duration
+	isExhausted bool
+	// isIdle is set if the job was free to run before the last update, and used less than rate.
+	isIdle              bool
+	updatedAt, usedTime time.Duration
+}
+
+// update accounts for the job's total usedTime at now, and applies rate from then on.
+func (b *cpuBudget) update(now, usedTime time.Duration, rate float64) {
+	if b.rate > 0 {
+		b.deficit = max(0, b.deficit+usedTime-b.usedTime-scaleDuration(now-b.updatedAt, b.rate))
+		b.isIdle = !b.isExhausted && b.deficit == 0
+	}
+	b.rate, b.updatedAt, b.usedTime = rate, now, usedTime
+	// A stop lasts until the bucket is full, since each one costs the supervisor two calls for every thread.
+	b.isExhausted = b.getBalance() <= 0 || b.isExhausted && b.deficit > 0
+}
+
+func (b *cpuBudget) getBalance() time.Duration {
+	return scaleDuration(throttlePeriod, b.rate) - b.deficit
+}
+
+// computeDelay returns the time after which isExhausted may change, for a job that can use up to coreCount cores.
+func (b *cpuBudget) computeDelay(coreCount int) time.Duration {
+	if b.isExhausted {
+		return time.Duration(min(float64(b.deficit)/b.rate+1, float64(time.Hour)))
+	}
+	if float64(coreCount) <= b.rate {
+		return throttlePeriod
+	}
+	minDelay := minBusyCheckInterval
+	if b.isIdle {
+		minDelay = minIdleCheckInterval
+	}
+	return max(minDelay, time.Duration(min(float64(b.getBalance())/(float64(coreCount)-b.rate), float64(throttlePeriod))))
+}
+
+func scaleDuration(duration time.Duration, factor float64) time.Duration {
+	return time.Duration(float64(duration) * factor)
+}

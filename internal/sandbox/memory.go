@@ -1,0 +1,118 @@
+package sandbox
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// peakMeasurementInterval is how often a job within its limit is measured exactly, which walks its page tables.
+const peakMeasurementInterval = time.Second
+
+// memoryMeter measures what a job holds of the host's memory, apart from the page cache.
+type memoryMeter struct {
+	limitBytes int64
+	measuredAt time.Time
+	peakBytes  atomic.Int64
+}
+
+// measure returns the job's memory, or a cheaper overestimate if that is within limitBytes.
+func (m *memoryMeter) measure() int64 {
+	processes := listJobProcesses()
+	byteCount := measureKernelObjects(processes)
+	processes = slices.DeleteFunc(processes, func(p process) bool { return sharesAddressSpace(p.id, p.parentID) })
+	byteCount += measureSharedAnonymousMappings(processes)
+	var privateBytes int64
+	for _, p := range processes {
+		privateBytes += sumFields(p.findLiveDirectory()+"/status", "RssAnon", "VmSwap", "VmPTE", "HugetlbPages") << 10
+	}
+	// Resident sizes count a page once for each process that has inherited it, and proportional sizes once.
+	if estimate := byteCount + privateBytes; len(processes) > 1 {
+		isPeakDue := estimate > m.peakBytes.Load() && time.Since(m.measuredAt) >= peakMeasurementInterval
+		if estimate <= m.limitBytes && !isPeakDue {
+			return estimate
+		}
+		privateBytes, m.measuredAt = sumProportionalSizes(processes), time.Now()
+	}
+	byteCount += privateBytes
+	m.peakBytes.Store(max(m.peakBytes.Load(), byteCount))
+	return byteCount
+}
+
+func sumProportionalSizes(processes []process) (byteCount int64) {
+	for _, p := range processes {
+		directory := p.findLiveDirectory()
+		byteCount += sumFields(directory+"/smaps_rollup", "Pss_Anon", "SwapPss") << 10
+		byteCount += sumFields(directory+"/status", "VmPTE", "HugetlbPages") << 10
+	}
+	return byteCount
+}
+
+// measureKernelObjects returns the memory that needs no mapping: /tmp, which
+// includes the files of memfd_create, System V IPC, and the buffers of pipes and sockets.
+func measureKernelObjects(processes []process) int64 {
+	const inodeBytes, messageBytes, semaphoreBytes = 1 << 10, 64, 64
+	temporary := readFileSystemStatus(temporaryDirectory)
+	return int64(temporary.Blocks-temporary.Bfree)*temporary.Bsize + int64(temporary.Files-temporary.Ffree)*inodeBytes +
+		sumColumn("/proc/sysvipc/shm", "rss") + sumColumn("/proc/sysvipc/shm", "swap") +
+		sumColumn("/proc/sysvipc/msg", "cbytes") + sumColumn("/proc/sysvipc/msg", "qnum")*messageBytes +
+		sumColumn("/proc/sysvipc/sem", "nsems")*semaphoreBytes +
+		measureBuffers(processes)
+}
+
+// measureSharedAnonymousMappings counts each such mapping at its length, because its pages outlive
+// the processes that touched them, and only the host's total of shared memory then shows them.
+func measureSharedAnonymousMappings(processes []process) (byteCount int64) {
+	for _, extent := range measureUnlinkedMappings(processes, "/dev/zero") {
+		byteCount += extent
+	}
+	if byteCount == 0 {
+		return 0
+	}
+	hostKibibytes := sumFields("/proc/meminfo", "Shmem", "SwapTotal") - sumFields("/proc/meminfo", "SwapFree")
+	return min(byteCount, hostKibibytes<<10)
+}
+
+// measureBuffers returns the data in the job's pipes and sockets. The kernel charges the data of a
+// Unix socket to its sender, which may be closed, so the readable bytes are a second lower bound.
+func measureBuffers(processes []process) int64 {
+	var readableBytes, chargedBytes int64
+	for file := range iterateOpenFiles(processes) {
+		isSocket := file.hasType(unix.S_IFSOCK)
+		if !isSocket && !file.hasType(unix.S_IFIFO) {
+			continue
+		}
+		descriptor, err := duplicateDescriptor(file)
+		if err != nil {
+			continue
+		}
+		byteCount, _ := unix.IoctlGetUint32(descriptor, unix.TIOCINQ)
+		if readableBytes += int64(byteCount); isSocket {
+			chargedBytes += measureSocketMemory(descriptor)
+		} else {
+			chargedBytes += int64(byteCount)
+		}
+		unix.Close(descriptor)
+	}
+	return max(readableBytes, chargedBytes)
+}
+
+func duplicateDescriptor(file *openFile) (int, error) {
+	processDescriptor, err := unix.PidfdOpen(file.processID, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(processDescriptor)
+	return unix.PidfdGetfd(processDescriptor, file.descriptor, 0)
+}
+
+func measureSocketMemory(descriptor int) int64 {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(descriptor), unix.SOL_SOCKET, unix.SO_MEMINFO, // A failure leaves zeros.
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	return int64(memory[unix.SK_MEMINFO_RMEM_ALLOC]) + int64(max(memory[unix.SK_MEMINFO_WMEM_ALLOC], memory[unix.SK_MEMINFO_WMEM_QUEUED]))
+}

@@ -1,0 +1,202 @@
+package sandbox
+
+import (
+	"iter"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// The functions of this file read the sandbox's /proc while the job changes it,
+// so whatever has vanished counts as empty.
+
+// clockTick is the unit of the times in /proc/PID/stat on both supported architectures.
+const clockTick = 10 * time.Millisecond
+
+// process is an entry of /proc/PID/stat.
+type process struct {
+	id, parentID, sessionID int
+	threadCount             int
+	state                   string
+	startTime               int64
+	// childTime is the CPU time of the descendants that the process has reaped.
+	childTime time.Duration
+}
+
+func getProcDirectory(id int) string { return "/proc/" + strconv.Itoa(id) }
+
+func getThreadDirectory(id int) string { return getProcDirectory(id) + "/task/" + strconv.Itoa(id) }
+
+func parseInteger(text string) int64 {
+	value, _ := strconv.ParseInt(text, 10, 64)
+	return value
+}
+
+func readText(path string) string {
+	content, _ := os.ReadFile(path)
+	return string(content)
+}
+
+// listNumbers returns the entries of directory whose names are numbers, in ascending order.
+func listNumbers(directory string) (numbers []int) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	names, _ := file.Readdirnames(0)
+	for _, name := range names {
+		if number, err := strconv.Atoi(name); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// listJobProcessIDs returns every process but the supervisor.
+func listJobProcessIDs() []int {
+	return slices.DeleteFunc(listNumbers("/proc"), func(id int) bool { return id == 1 })
+}
+
+func listJobThreads() (threadIDs []int) {
+	for _, id := range listJobProcessIDs() {
+		threadIDs = append(threadIDs, listNumbers(getProcDirectory(id)+"/task")...)
+	}
+	return threadIDs
+}
+
+func listJobProcesses() (processes []process) {
+	for _, id := range listJobProcessIDs() {
+		if p, ok := parseProcess(id, readText(getProcDirectory(id)+"/stat")); ok && p.state != "X" {
+			processes = append(processes, p)
+		}
+	}
+	return processes
+}
+
+func parseProcess(id int, stat string) (p process, ok bool) {
+	// The job chooses the command name, which ends at the last parenthesis. These are the field numbers of proc_pid_stat(5).
+	const state, parentID, sessionID, childUserTime, childSystemTime, threadCount, startTime = 3, 4, 6, 16, 17, 20, 22
+	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+	if len(fields) <= startTime-state {
+		return process{}, false
+	}
+	getField := func(number int) int64 { return parseInteger(fields[number-state]) }
+	return process{
+		id: id, state: fields[0], parentID: int(getField(parentID)), sessionID: int(getField(sessionID)),
+		threadCount: int(getField(threadCount)), startTime: getField(startTime),
+		childTime: time.Duration(getField(childUserTime)+getField(childSystemTime)) * clockTick,
+	}, true
+}
+
+// findLiveDirectory returns a directory of /proc that shows the process's memory and
+// descriptors. Its own shows none once its first thread has exited.
+func (p process) findLiveDirectory() string {
+	if p.state == "Z" {
+		for _, threadID := range listNumbers(getProcDirectory(p.id) + "/task") {
+			if threadID != p.id {
+				return getProcDirectory(threadID)
+			}
+		}
+	}
+	return getProcDirectory(p.id)
+}
+
+// sharesAddressSpace reports whether two threads have the same memory, as a child of vfork and its parent do.
+func sharesAddressSpace(firstID, secondID int) bool {
+	const kcmpVM = 1
+	order, _, errno := unix.Syscall6(unix.SYS_KCMP, uintptr(firstID), uintptr(secondID), kcmpVM, 0, 0, 0)
+	return errno == 0 && order == 0
+}
+
+// sumFields returns the sum of the named values of a file of "name value" or "name: value" lines.
+func sumFields(path string, names ...string) (sum int64) {
+	for line := range strings.Lines(readText(path)) {
+		if end := strings.IndexAny(line, ": "); end > 0 && slices.Contains(names, line[:end]) {
+			sum += parseInteger(strings.TrimSuffix(strings.TrimSpace(line[end+1:]), " kB"))
+		}
+	}
+	return sum
+}
+
+// sumColumn returns the sum of one column of a table with a heading.
+func sumColumn(path, name string) (sum int64) {
+	heading, rows, _ := strings.Cut(readText(path), "\n")
+	index := slices.Index(strings.Fields(heading), name)
+	for row := range strings.Lines(rows) {
+		if columns := strings.Fields(row); index >= 0 && index < len(columns) {
+			sum += parseInteger(columns[index])
+		}
+	}
+	return sum
+}
+
+// measureUnlinkedMappings returns, by inode, the highest mapped offset of each
+// file without a name whose last path began with pathPrefix.
+func measureUnlinkedMappings(processes []process, pathPrefix string) map[uint64]int64 {
+	extents := map[uint64]int64{}
+	for _, p := range processes {
+		addUnlinkedMappings(extents, readText(p.findLiveDirectory()+"/maps"), pathPrefix)
+	}
+	return extents
+}
+
+func addUnlinkedMappings(extents map[uint64]int64, maps, pathPrefix string) {
+	const addressColumn, offsetColumn, inodeColumn, pathColumn = 0, 2, 4, 5
+	parseHex := func(text string) int64 {
+		value, _ := strconv.ParseInt(text, 16, 64)
+		return value
+	}
+	for line := range strings.Lines(maps) {
+		if !strings.HasSuffix(line, " (deleted)\n") {
+			continue
+		}
+		if columns := strings.Fields(line); len(columns) > pathColumn && strings.HasPrefix(columns[pathColumn], pathPrefix) {
+			start, end, _ := strings.Cut(columns[addressColumn], "-")
+			inode, _ := strconv.ParseUint(columns[inodeColumn], 10, 64)
+			// The bound keeps a sum of extents from overflowing.
+			const maxOffset = 1 << 42
+			extents[inode] = max(extents[inode], min(maxOffset, parseHex(columns[offsetColumn]))+parseHex(end)-parseHex(start))
+		}
+	}
+}
+
+// openFile is a descriptor of a job's process.
+type openFile struct {
+	processID, descriptor int
+	directory             string
+	status                unix.Statx_t
+}
+
+func (f *openFile) hasType(fileType uint16) bool { return f.status.Mode&unix.S_IFMT == fileType }
+
+// iterateOpenFiles yields one descriptor for each file that the processes have open.
+func iterateOpenFiles(processes []process) iter.Seq[*openFile] {
+	return func(yield func(*openFile) bool) {
+		seen := map[[2]uint64]bool{}
+		for _, p := range processes {
+			directory := p.findLiveDirectory()
+			for _, descriptor := range listNumbers(directory + "/fd") {
+				file := openFile{processID: p.id, descriptor: descriptor, directory: directory}
+				if unix.Statx(unix.AT_FDCWD, directory+"/fd/"+strconv.Itoa(descriptor), 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file.status) != nil {
+					continue
+				}
+				if key := [2]uint64{file.status.Mnt_id, file.status.Ino}; !seen[key] {
+					if seen[key] = true; !yield(&file) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
+
+func readFileSystemStatus(path string) (status unix.Statfs_t) {
+	_ = unix.Statfs(path, &status)
+	return status
+}
