@@ -2,7 +2,9 @@ package main
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +27,7 @@ func newBenchCommand() *cobra.Command {
 fresh tasks at each rate in turn. The load is open loop: latency counts from the time at
 which a request was due. Tenants and pinned platforms follow Zipf's law, and the jobs run
 and complete on real agents. A sample of the tasks goes through the promise checker.
+It says which cluster it measures, and ignores UMBRA_CONFIG.
 Exits 0 only if no promise was violated.`,
 		Example: "  umbra bench --rate 10000,20000 --duration 20s\n  umbra bench --config cluster.json --protocol unary --rate 400",
 		Args:    cobra.NoArgs,
@@ -34,6 +37,9 @@ Exits 0 only if no promise was violated.`,
 			}
 			if options.ProfileDuration > 0 && options.Directory == "" {
 				return newUsageError("--profile requires --output")
+			}
+			if options.ConfigPath == "" && os.Getenv("UMBRA_CONFIG") != "" {
+				fmt.Fprintln(command.ErrOrStderr(), "UMBRA_CONFIG is ignored. Pass --config to put the load on that cluster.")
 			}
 			report, err := bench.Run(command.Context(), options)
 			if err != nil {

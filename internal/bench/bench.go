@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -59,6 +60,8 @@ type Options struct {
 
 // Report is the result of a run.
 type Report struct {
+	// Cluster says which cluster was measured.
+	Cluster   string         `json:"cluster"`
 	Protocol  Protocol       `json:"protocol"`
 	CellCount int            `json:"cells"`
 	Phases    []*PhaseReport `json:"phases"`
@@ -152,7 +155,8 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 			return nil, err
 		}
 	}
-	report := &Report{Protocol: r.Protocol, CellCount: len(cells)}
+	report := &Report{Cluster: r.describeCluster(), Protocol: r.Protocol, CellCount: len(cells)}
+	fmt.Fprintf(r.Progress, "measuring %s, with %d cells\n", report.Cluster, report.CellCount)
 	for index, phase := range r.listPhases() {
 		if r.WaitingCount > 0 && index == 0 {
 			fmt.Fprintf(r.Progress, "submitting %d waiting tasks\n", r.WaitingCount)
@@ -168,6 +172,14 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 		report.Check, err = r.check.finish(ctx)
 	}
 	return report, err
+}
+
+func (r *run) describeCluster() string {
+	endpoints := strings.Join(r.cluster.Config.Endpoints, ", ")
+	if r.ConfigPath != "" {
+		return fmt.Sprintf("the running cluster of %s at %s", r.ConfigPath, endpoints)
+	}
+	return "a new cluster of its own at " + endpoints
 }
 
 func (r *run) prepareCluster(ctx context.Context) error {

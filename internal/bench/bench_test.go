@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -26,6 +27,9 @@ func TestEachProtocolDecidesRunsAndChecksTasks(t *testing.T) {
 			phase, check := report.Phases[0], report.Check
 			if phase.RequestCount == 0 || phase.UnansweredCount > 0 || int64(check.TaskCount) != phase.RequestCount {
 				t.Errorf("%d requests, %d unanswered, %d checked, expected all answered and checked", phase.RequestCount, phase.UnansweredCount, check.TaskCount)
+			}
+			if !strings.Contains(report.Cluster, cluster.ConfigPath) {
+				t.Errorf("cluster = %q, expected it to name %s", report.Cluster, cluster.ConfigPath)
 			}
 			if check.SucceededCount == 0 || len(check.Violations) > 0 {
 				t.Errorf("%d tasks succeeded with the violations %v", check.SucceededCount, check.Violations)

@@ -69,7 +69,7 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 		return nil, err
 	}
 	safety := history.Load{Power: int64(math.Round(1000 * cells[0].SafetyPowerWatts)), Heat: int64(math.Round(1000 * cells[0].SafetyHeatWatts))}
-	header := history.Header{StartTime: c.StartTime, Shards: make([][]string, len(present.Sequences)), Safety: safety, IsShared: true}
+	header := history.Header{StartTime: c.StartTime, Shards: make([][]string, len(present.Sequences)), Safety: safety, IsShared: r.ConfigPath != ""}
 	for shard := range header.Shards {
 		header.Shards[shard] = r.cluster.Config.Endpoints
 	}
@@ -180,8 +180,11 @@ func (c *check) finish(ctx context.Context) (*CheckReport, error) {
 	if err := c.recordFinalState(ctx); err != nil {
 		c.addError("read the final state", err)
 	}
-	// Job events travel apart from the commits that they explain.
+	// Meter samples and job events travel apart from the commits.
 	wait.Sleep(ctx, endTime+time.Second-c.getTime())
+	if err := c.writer.WaitForEvidence(ctx, endTime); err != nil {
+		c.addError("wait for evidence", err)
+	}
 	c.stop()
 	c.followers.Wait()
 	c.mutex.Lock()

@@ -35,6 +35,13 @@ type Run struct {
 	health       healthIndex
 }
 
+func (r *Run) addFault(fault Fault) {
+	r.Faults = append(r.Faults, fault)
+	for _, node := range fault.Nodes {
+		r.faultsByNode[node] = append(r.faultsByNode[node], fault)
+	}
+}
+
 // Observer receives the checker's view of the history. Its methods are called
 // one at a time: ObserveRun, then ObserveTask for each task that the run
 // submitted, then ObserveCell for each cell.
@@ -154,11 +161,8 @@ func (c *checker) splitRecord(record *Record) error {
 	if record.Commit != nil {
 		c.splitCommit(record.Commit)
 	}
-	if fault := record.Fault; fault != nil {
-		c.run.Faults = append(c.run.Faults, *fault)
-		for _, node := range fault.Nodes {
-			c.run.faultsByNode[node] = append(c.run.faultsByNode[node], *fault)
-		}
+	if record.Fault != nil {
+		c.run.addFault(*record.Fault)
 	}
 	if record.Limits != nil {
 		for _, cell := range record.Limits.Cells {

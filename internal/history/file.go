@@ -23,8 +23,9 @@ const (
 // Writer appends records to a history file. It encodes them in the background,
 // so that recording does not add to the latency that it measures.
 type Writer struct {
-	records chan Record
-	result  chan error
+	records  chan Record
+	result   chan error
+	evidence *evidenceTracker
 }
 
 // Create starts the history at path with the given header.
@@ -33,7 +34,7 @@ func Create(path string, header Header) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{records: make(chan Record, 1<<15), result: make(chan error, 1)}
+	writer := &Writer{records: make(chan Record, 1<<15), result: make(chan error, 1), evidence: newEvidenceTracker()}
 	go func() { writer.result <- errors.Join(writeRecords(file, writer.records), file.Close()) }()
 	header.Version = FormatVersion
 	writer.Write(Record{Header: &header})
@@ -85,7 +86,10 @@ func encodeLines(records []Record) chunk {
 
 // Write queues a record, which the caller must not change afterwards. It is
 // safe for concurrent use. Close reports a failed write.
-func (w *Writer) Write(record Record) { w.records <- record }
+func (w *Writer) Write(record Record) {
+	w.evidence.addRecord(record)
+	w.records <- record
+}
 
 // Close writes end as the last record, and closes the file.
 func (w *Writer) Close(end End) error {

@@ -311,6 +311,7 @@ const (
 	JobCaptured     = "JOB_EVENT_KIND_CHECKPOINT_CAPTURED"
 	JobPaused       = "JOB_EVENT_KIND_PAUSED"
 	JobResumed      = "JOB_EVENT_KIND_RESUMED"
+	JobStopped      = "JOB_EVENT_KIND_STOPPED"
 	JobExited       = "JOB_EVENT_KIND_EXITED"
 	JobCopyVerified = "JOB_EVENT_KIND_COPY_VERIFIED"
 	JobCopyReleased = "JOB_EVENT_KIND_COPY_RELEASED"

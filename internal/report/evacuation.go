@@ -25,9 +25,11 @@ type Evacuation struct {
 	// MaxPauseSeconds is the longest time from a job's pause for a move until it ran again.
 	MaxPauseSeconds float64 `json:"max_pause_seconds"`
 	Jobs            int     `json:"jobs"`
-	// SavedJobs left with a final checkpoint or finished there. FencedJobs lost the work since their last checkpoint.
+	// SavedJobs lost no work: they succeeded there, or left with a final checkpoint and were not rejected
+	// before they resumed. FencedJobs lost the work since their last checkpoint, or all of it.
 	SavedJobs     int `json:"saved_jobs"`
 	FencedJobs    int `json:"fenced_jobs"`
+	CancelledJobs int `json:"cancelled_jobs"`
 	RemainingJobs int `json:"remaining_jobs"`
 
 	history.Interval `json:"-"`
@@ -71,9 +73,12 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 	}
 	departure := revisions[index]
 	evacuation.End = max(evacuation.End, departure.Received)
-	if departure.Checkpoint.Version != revisions[index-1].Checkpoint.Version || departure.IsFinished() && departure.State != history.StateFailed {
+	switch {
+	case departure.State == history.StateCancelled:
+		evacuation.CancelledJobs++
+	case isWorkSaved(revisions[index-1], revisions[index:], b.run.End.Time):
 		evacuation.SavedJobs++
-	} else {
+	default:
 		evacuation.FencedJobs++
 	}
 	var pause *history.JobEvent
@@ -84,6 +89,19 @@ func (b *builder) observeEvacuatedJob(evacuation *Evacuation, task *history.Task
 			evacuation.MaxPauseSeconds, pause = max(evacuation.MaxPauseSeconds, round((event.Time-pause.Time).Seconds())), nil
 		}
 	}
+}
+
+// isWorkSaved reports whether a job kept all its work. lastOnCell is its revision before it left, and later holds those since.
+func isWorkSaved(lastOnCell *history.Revision, later []*history.Revision, endTime time.Duration) bool {
+	for _, revision := range later {
+		if revision.IsStarted() || revision.Time > endTime {
+			break
+		}
+		if revision.State == history.StateRejected || revision.State == history.StateFailed {
+			return false
+		}
+	}
+	return later[0].State == history.StateSucceeded || later[0].Checkpoint.Version != lastOnCell.Checkpoint.Version
 }
 
 func (b *builder) observeEvacuatedCell(cell *history.Cell) {

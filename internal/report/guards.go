@@ -44,7 +44,7 @@ type Guards struct {
 	RejectionNoticeSeconds Distribution `json:"rejection_notice_seconds"`
 	// CheckpointAgeSeconds is the age that a job's resume point had reached when it was replaced or the job ended.
 	CheckpointAgeSeconds Distribution `json:"checkpoint_age_seconds"`
-	// RecomputedWattSeconds is the reserved work that fenced instances had done since their last checkpoint.
+	// RecomputedWattSeconds is the reserved work that fenced instances did between the capture of their last checkpoint and their death.
 	RecomputedWattSeconds float64 `json:"recomputed_watt_seconds"`
 }
 
@@ -103,7 +103,7 @@ func getService(services map[string]*Service, key string) *Service {
 }
 
 // observeTask counts a task whose revision at the end of the run is last.
-func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, end time.Duration) {
+func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, end time.Duration, faults []history.Fault) {
 	request, first := task.FirstSubmit.Request, task.Revisions[0]
 	revisions := task.Revisions[:slices.Index(task.Revisions, last)+1]
 	g.FirstOutcomes[first.Decision.Outcome]++
@@ -111,7 +111,8 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	g.reserved.add(len(first.Reservation) > 0)
 	g.decisions.add(float64(last.Decision.Version))
 	g.moves.add(float64(last.MoveCount))
-	g.observeInstances(revisions, request)
+	g.observeCheckpointAges(revisions, request)
+	g.RecomputedWattSeconds += computeRecomputedWork(task, revisions, faults)
 	if last.State == history.StateCancelled {
 		return
 	}
@@ -158,26 +159,16 @@ func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Re
 	}
 }
 
-// observeInstances counts checkpoint ages and the work lost to fences.
-func (g *guardCounts) observeInstances(revisions []*history.Revision, request *history.Request) {
+// observeCheckpointAges counts the age of each resume point when it is replaced.
+func (g *guardCounts) observeCheckpointAges(revisions []*history.Revision, request *history.Request) {
 	var resumePointTime time.Duration
-	var unsavedWork float64
 	previous := &history.Revision{}
 	for _, revision := range revisions {
-		if previous.IsStarted() {
-			for _, segment := range previous.Reservation {
-				unsavedWork += float64(segment.Power) / 1000 * max(0, min(segment.End, revision.Time)-max(segment.Start, previous.Time)).Seconds()
-			}
-		}
-		isSaved := revision.Checkpoint.Version != previous.Checkpoint.Version
-		if isSaved || revision.Epoch != previous.Epoch || revision.IsFinished() {
+		if revision.Checkpoint.Version != previous.Checkpoint.Version || revision.Epoch != previous.Epoch || revision.IsFinished() {
 			if previous.IsStarted() && request.StateBytes > 0 {
 				g.checkpoints.add((revision.Time - resumePointTime).Seconds())
 			}
-			if !isSaved && !revision.IsFinished() {
-				g.RecomputedWattSeconds += unsavedWork
-			}
-			resumePointTime, unsavedWork = revision.Time, 0
+			resumePointTime = revision.Time
 		}
 		previous = revision
 	}

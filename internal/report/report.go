@@ -134,7 +134,7 @@ func (b *builder) ObserveTask(task *history.Task) {
 		if last.IsFinished() {
 			line.FinishedAt = new(last.FinishedAt.Seconds())
 		}
-		b.guards.observeTask(task, last, end)
+		b.guards.observeTask(task, last, end, b.run.Faults)
 		b.observeEvacuatedTask(task)
 	}
 	if b.tasksErr == nil {

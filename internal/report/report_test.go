@@ -136,3 +136,46 @@ func TestLimitStepsMeasureCommitMeterAndFill(t *testing.T) {
 		[5]float64{120, 40, 30, 1.5, 0.04})
 	expectEqual(t, "acknowledgements", [2]float64{*cut.AcknowledgedMilliseconds, *opening.AcknowledgedMilliseconds}, [2]float64{100, 20})
 }
+
+func TestRejectedJobIsNotSaved(t *testing.T) {
+	records := []history.Record{{Fault: &history.Fault{Action: history.ActionDegrade, Nodes: []string{"p0-c0"}, Interval: history.Interval{Start: 5 * second, End: 60 * second}}}}
+	for _, requestID := range []string{"succeeded", "resumed", "rejected", "rejected-later", "cancelled"} {
+		records = append(records, newSubmit(requestID, second, millisecond, history.CodeOK), newRevision(requestID, second, history.StateRunning, "p0-c0", 0))
+	}
+	result, _ := writeReport(t, append(records,
+		newRevision("succeeded", 6*second, history.StateSucceeded, "p0-c0", 0), newRevision("rejected", 7*second, history.StateRejected, "", 0),
+		newRevision("cancelled", 8*second, history.StateCancelled, "", 0), newRevision("resumed", 9*second, history.StatePending, "", 1),
+		newRevision("rejected-later", 10*second, history.StatePending, "", 1), newRevision("rejected-later", 11*second, history.StateRejected, "", 1),
+		newRevision("resumed", 12*second, history.StateRunning, "p1-c0", 1), newRevision("resumed", 13*second, history.StateFailed, "p1-c0", 1)))
+	evacuation := result.Evacuations[0]
+	expectEqual(t, "saved, fenced, cancelled", [3]int{evacuation.SavedJobs, evacuation.FencedJobs, evacuation.CancelledJobs}, [3]int{2, 2, 1})
+}
+
+func TestRecomputedWorkRunsFromCaptureToDeath(t *testing.T) {
+	newEvent := func(kind string, at time.Duration) history.Record {
+		return history.Record{JobEvents: []history.JobEvent{{TaskKey: history.TaskKey{RequestID: "a"}, Version: history.Version{Sequence: 1}, Kind: kind, Time: at, Cell: "p0-c0"}}}
+	}
+	newKill := func(cell string, at time.Duration) history.Record {
+		return history.Record{Fault: &history.Fault{Nodes: []string{cell}, IsRestart: true, Interval: history.Interval{Start: at, End: at + second}}}
+	}
+	// The job draws 100 W. Its checkpoint is captured at 3 s and commits at 5 s, and it is fenced at 18 s.
+	records := []history.Record{newSubmit("a", second, millisecond, history.CodeOK), newEvent(history.JobCaptured, 3*second)}
+	for sequence, at := range []time.Duration{second, 5 * second} {
+		running := newRevision("a", at, history.StateRunning, "p0-c0", uint64(sequence))
+		running.Commit.Tasks[0].Reservation = []history.Segment{{End: 60 * second, Load: history.Load{Power: 100_000}}}
+		records = append(records, running)
+	}
+	records = append(records, newRevision("a", 18*second, history.StatePending, "", 1))
+	for name, test := range map[string]struct {
+		records  []history.Record
+		expected float64
+	}{
+		"killed":              {[]history.Record{newKill("p0-c0", 10*second)}, 700},
+		"another cell killed": {[]history.Record{newKill("p0-c1", 10*second)}, 1500},
+		"stopped":             {[]history.Record{newEvent(history.JobStopped, 12*second)}, 900},
+		"paused, then killed": {[]history.Record{newEvent(history.JobPaused, 8*second), newKill("p0-c0", 10*second)}, 500},
+	} {
+		result, _ := writeReport(t, append(test.records, records...))
+		expectEqual(t, name, result.RecomputedWattSeconds, test.expected)
+	}
+}

@@ -154,6 +154,7 @@ func (r *run) recordHistory(ctx context.Context) error {
 // openCluster attaches to or starts the cluster. stop may be called more than once.
 func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 	if r.ConfigPath != "" {
+		r.printNote("using the running cluster of %s", r.ConfigPath)
 		r.cluster, err = devcluster.Attach(r.ConfigPath)
 		return func() {}, err
 	}
@@ -216,8 +217,11 @@ func (r *run) play(ctx context.Context) error {
 	if err := errors.Join(r.readTasks(ctx), watch.waitUntilCurrent(ctx), r.recordExternalFaults()); err != nil {
 		r.addError(err)
 	}
-	// Job events travel apart from the commits that they explain.
+	// Meter samples and job events travel apart from the commits.
 	r.sleepUntil(ctx, r.end.Time+time.Second)
+	if err := r.writer.WaitForEvidence(ctx, r.end.Time); err != nil {
+		r.addError(err)
+	}
 	return nil
 }
 
