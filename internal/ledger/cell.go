@@ -26,9 +26,12 @@ type Cell struct {
 	// ReservedStorage sums the storage of the objects of which the cell is a replica.
 	ReservedStorage int64
 
-	state     *State
-	objectIDs IDSet
-	taskIDs   lazyIDSet
+	state    *State
+	capacity timeline.Load
+	// storageTaskIDs holds the tasks that list the cell in StorageCells.
+	storageTaskIDs IDSet
+	objectIDs      IDSet
+	taskIDs        lazyIDSet
 	// neededCopyCount counts the active replicas of objects with data, and
 	// verifiedCopyCounts the verified ones among them, by incarnation.
 	neededCopyCount    int
@@ -89,21 +92,21 @@ func IsSchedulable(cell *ledgerpb.Cell) bool {
 	return cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED && !MustMoveJobs(cell)
 }
 
-// ComputeCustomerLimits returns the cell's limits less its safety share. A
-// limit below the safety share leaves customers zero.
+// ComputeCustomerLimits returns the cell's capacity, and its limits less its safety
+// share. A limit below the safety share leaves customers zero.
 func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
-	limits := make([]timeline.Limit, len(cell.Limits))
+	limits, capacity := make([]timeline.Limit, len(cell.Limits)), GetCapacity(cell)
 	for index, step := range cell.Limits {
-		limits[index] = timeline.Limit{Start: step.Start, Load: timeline.Load{
+		limits[index] = timeline.Limit{Start: step.Start, Load: capacity.Plus(timeline.Load{
 			Power: max(0, step.Power-cell.Telemetry.GetSafetyPower()),
 			Heat:  max(0, step.Heat-cell.Telemetry.GetSafetyHeat()),
-		}}
+		})}
 	}
 	return limits
 }
 
-// AddReservations adds everything that task reserves on the named cell to
-// budget, multiplied by sign, which is 1 or -1.
+// AddReservations adds everything but storage that task reserves on the named
+// cell to budget, multiplied by sign, which is 1 or -1.
 func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName string, sign int64) {
 	segments := task.Reservation
 	if task.Cell != cellName {
@@ -114,9 +117,17 @@ func AddReservations(budget *timeline.Timeline, task *ledgerpb.Task, cellName st
 		segments = move.Reservation
 		budget.Add(move.StartedAt, move.ExpiresAt, timeline.Load{Heat: sign * move.TransferHeat})
 	}
+	// The footprint is added with each segment and in the gaps, which visits each step once.
+	occupation := GetOccupation(task, cellName)
+	footprint, time := occupation.Load.Times(sign), occupation.Start
 	for _, segment := range segments {
-		budget.Add(segment.Start, segment.End, timeline.Load{Power: sign * segment.Power, Heat: sign * segment.Heat})
+		load := footprint
+		load.Power, load.Heat = sign*segment.Power, sign*segment.Heat
+		budget.Add(time, segment.Start, footprint)
+		budget.Add(segment.Start, segment.End, load)
+		time = segment.End
 	}
+	budget.Add(time, occupation.End, footprint)
 }
 
 // countTask adds task to the cell's totals, multiplied by sign, which is 1 or -1.
@@ -144,6 +155,7 @@ func (c *Cell) restoreTimeline(time int64) {
 	for task := range c.Tasks() {
 		AddReservations(&c.Timeline, task, c.Name, 1)
 	}
+	c.restoreStorage()
 }
 
 func readRecords[R any](ids IDSet, read func(id uint64) R) iter.Seq[R] {

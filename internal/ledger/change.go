@@ -207,7 +207,8 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 		s.sortedCells.Set(record.Name, cell)
 	}
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
-	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || !slices.Equal(old.Limits, record.Limits) {
+	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) {
+		cell.capacity = GetCapacity(record)
 		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 	}
 }
@@ -235,6 +236,7 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 		cell.countTask(task, 1)
 		cell.taskIDs.addID(task.Id)
 	})
+	s.replaceTaskStorage(old, task)
 	switch {
 	case task != nil:
 		s.tasks.put(task)
@@ -245,6 +247,7 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 
 func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 	old, object := replacement.Old, replacement.New
+	s.replaceObjectStorage(old, object)
 	for _, replica := range old.GetReplicas() {
 		cell := s.cells.Get(replica.Cell)
 		cell.countReplica(old, replica, -1)

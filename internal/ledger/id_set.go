@@ -15,6 +15,12 @@ func (s *IDSet) Add(id uint64) {
 	}
 }
 
+// Contains reports whether id is present.
+func (s *IDSet) Contains(id uint64) bool {
+	_, found := slices.BinarySearch(*s, id)
+	return found
+}
+
 // Remove deletes id if it is present.
 func (s *IDSet) Remove(id uint64) {
 	if index, found := slices.BinarySearch(*s, id); found {

@@ -67,7 +67,8 @@ func (s *State) checkCell(transaction *ledgerpb.Transaction, old, cell *ledgerpb
 		return fmt.Errorf("empty name, changed platform or lower incarnation: %w", ErrMalformed)
 	}
 	if cell.Deleted {
-		if live := s.cells.Get(cell.Name); live == nil || live.TaskCount() > 0 || live.ObjectCount() > 0 {
+		if live := s.cells.Get(cell.Name); live == nil || live.TaskCount() > 0 || live.ObjectCount() > 0 ||
+			transaction.ChecksOccupancy && live.StorageReservationCount() > 0 {
 			return fmt.Errorf("deleted while absent or in use: %w", ErrMalformed)
 		}
 		return nil
@@ -109,6 +110,9 @@ func (s *State) checkTotals(change *Change) error {
 		}
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.checkOccupancy(change); err != nil {
 		return err
 	}
 	for _, object := range change.Objects {

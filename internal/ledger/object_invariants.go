@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // checkObject checks the replacement of old, which is nil for a new object, by object.
@@ -55,10 +56,12 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		}
 	}
 	for _, replica := range object.Replicas {
-		cell := s.cells.Get(replica.Cell)
-		if FindReplica(old, replica.Cell) == nil && !replica.Verified && cell.ReservedStorage > cell.Record.Agent.GetStorageBytes() {
-			return fmt.Errorf("cell %q: reserved storage=%d, limit=%d: %w",
-				replica.Cell, cell.ReservedStorage, cell.Record.Agent.GetStorageBytes(), ErrOvercommitted)
+		if FindReplica(old, replica.Cell) != nil || replica.Verified {
+			continue
+		}
+		cell, storage := s.cells.Get(replica.Cell), timeline.Load{Storage: object.ReservedBytes}
+		if shortfall := storage.FindShortfall(cell.GetVacancy().Plus(storage)); shortfall.IsFound() {
+			return describeShortfall(cell, change.Transaction.Time, shortfall)
 		}
 	}
 	return nil

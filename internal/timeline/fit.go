@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
 )
@@ -34,6 +35,10 @@ type Demand struct {
 	IsContinuous bool
 	// Headroom is left free in every step that the profile uses.
 	Headroom Load
+	// Footprint must be free from the first grant to the end of the last, gaps included.
+	Footprint Load
+	// OccupiedFrom, unless it is 0, is an earlier time from which the job occupies Footprint.
+	OccupiedFrom int64
 }
 
 // ScaleLoad returns the job's load at the given power.
@@ -41,16 +46,21 @@ func (d *Demand) ScaleLoad(power int64) Load {
 	if power == d.Load.Power {
 		return d.Load
 	}
-	return Load{power, MulDiv(d.Load.Heat, power, d.Load.Power)}
+	return Load{Power: power, Heat: MulDiv(d.Load.Heat, power, d.Load.Power)}
 }
 
-// findPower returns the highest power that the job can draw from free, or 0.
-func (d *Demand) findPower(free Load) int64 {
-	power := min(d.Load.Power, free.Power-d.Headroom.Power)
-	if heat := max(0, free.Heat-d.Headroom.Heat); heat < d.Load.Heat && power >= d.MinPower {
+// GetOccupation returns the footprint over the interval in which a job with profile occupies it.
+func (d *Demand) GetOccupation(profile []Grant) Grant {
+	return Grant{cmp.Or(d.OccupiedFrom, profile[0].Start), profile[len(profile)-1].End, d.Footprint}
+}
+
+// findPower returns the highest power that the job can draw in step, or 0.
+func (d *Demand) findPower(step *Step) int64 {
+	power, freeHeat := min(d.Load.Power, step.Limit.Power-step.Reserved.Power-d.Headroom.Power), step.Limit.Heat-step.Reserved.Heat
+	if heat := max(0, freeHeat-d.Headroom.Heat); heat < d.Load.Heat && power >= d.MinPower {
 		power = min(power, MulDiv(d.Load.Power, heat, d.Load.Heat))
 	}
-	if power < d.MinPower || free.Heat < 0 {
+	if power < d.MinPower || freeHeat < 0 && d.Load.Heat > 0 {
 		return 0
 	}
 	return power
@@ -73,9 +83,13 @@ func (d *Demand) smoothPower(available, previous int64, grantCount int) int64 {
 // Fit returns a profile for demand within the free load, or false. The profile
 // runs as early and as fast as it can. It reuses the storage of profile.
 func (t *Timeline) Fit(demand *Demand, profile []Grant) ([]Grant, bool) {
+	if demand.OccupiedFrom != 0 && !t.CanReserve(Grant{demand.OccupiedFrom, demand.Start, demand.Footprint}) {
+		return profile[:0], false
+	}
 	// Most demands fit as they are, which takes no division for each step.
 	grant := Grant{demand.Start, demand.Start + DivideUp(demand.Work, demand.Load.Power), demand.Load}
-	if grant.Start <= demand.LatestStart && grant.End <= demand.End && t.hasRoom(grant.Start, grant.End, grant.Load.Plus(demand.Headroom)) {
+	if grant.Start <= demand.LatestStart && grant.End <= demand.End &&
+		t.CanReserve(Grant{grant.Start, grant.End, grant.Load.Plus(demand.Headroom).Plus(demand.Footprint)}) {
 		return append(profile[:0], grant), true
 	}
 	return t.fitStepByStep(demand, profile[:0])
@@ -98,7 +112,17 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 		if start > latest || len(profile) == 0 && start > demand.LatestStart {
 			break
 		}
-		power := demand.findPower(steps[index].Free())
+		step := &steps[index]
+		power := demand.findPower(step)
+		// Before its first grant, a job that cannot run needs no footprint either.
+		if (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) && demand.Footprint.findShortfall(&step.Limit, &step.Reserved).IsFound() {
+			if demand.OccupiedFrom != 0 {
+				break
+			}
+			// The job cannot stay on the cell across this step, so it begins after it.
+			profile, remaining, power = profile[:0], demand.Work, 0
+			latest = demand.End - DivideUp(remaining, demand.Load.Power)
+		}
 		if power == 0 {
 			if run < len(profile) && (demand.IsContinuous || start-profile[run].Start < demand.MinRun) {
 				profile, remaining = profile[:run], remainingBeforeRun
@@ -129,17 +153,23 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 	return profile[:0], false
 }
 
+// AddGrant reserves grant.
+func (t *Timeline) AddGrant(grant Grant) { t.Add(grant.Start, grant.End, grant.Load) }
+
+// RemoveGrant releases a grant that AddGrant reserved.
+func (t *Timeline) RemoveGrant(grant Grant) { t.Remove(grant.Start, grant.End, grant.Load) }
+
 // AddProfile reserves every grant of profile.
 func (t *Timeline) AddProfile(profile []Grant) {
 	for _, grant := range profile {
-		t.Add(grant.Start, grant.End, grant.Load)
+		t.AddGrant(grant)
 	}
 }
 
 // RemoveProfile releases a profile that AddProfile reserved.
 func (t *Timeline) RemoveProfile(profile []Grant) {
 	for _, grant := range profile {
-		t.Remove(grant.Start, grant.End, grant.Load)
+		t.RemoveGrant(grant)
 	}
 }
 

@@ -1,5 +1,5 @@
 // Package timeline is the budget arithmetic of one cell: piecewise-constant
-// power and heat limits against the sum of the cell's reservations.
+// limits on a resource vector against the sum of the cell's reservations.
 //
 // The package is pure. Times are Unix milliseconds, and power and heat are milliwatts.
 package timeline
@@ -13,20 +13,6 @@ import (
 
 // Forever is the end of the last step.
 const Forever = math.MaxInt64
-
-// Load is an amount of power and heat.
-type Load struct {
-	Power, Heat int64
-}
-
-// Plus returns the sum of l and other.
-func (l Load) Plus(other Load) Load { return Load{l.Power + other.Power, l.Heat + other.Heat} }
-
-// Minus returns the difference of l and other.
-func (l Load) Minus(other Load) Load { return Load{l.Power - other.Power, l.Heat - other.Heat} }
-
-// FitsIn reports whether l is at most limit in both dimensions.
-func (l Load) FitsIn(limit Load) bool { return l.Power <= limit.Power && l.Heat <= limit.Heat }
 
 // Step holds from Start until the next step's Start.
 type Step struct {
@@ -55,7 +41,7 @@ type Timeline struct {
 	// steps is buffer[offset:offset+len(steps)].
 	steps, buffer []Step
 	offset        int
-	// mayBeOvercommitted is false only if no step is overcommitted.
+	// mayBeOvercommitted is false only if no step has an overcommit of power or heat.
 	mayBeOvercommitted bool
 }
 
@@ -104,14 +90,15 @@ func (t *Timeline) At(time int64) Step { return t.steps[t.findStep(time)] }
 // Add reserves load over [start, end).
 func (t *Timeline) Add(start, end int64, load Load) {
 	start = max(start, t.steps[0].Start)
-	if start >= end {
+	if start >= end || load == (Load{}) {
 		return
 	}
 	first := t.splitAt(start)
 	last := t.splitAt(end)
 	for index := first; index < last; index++ {
 		step := &t.steps[index]
-		if step.Reserved = step.Reserved.Plus(load); !step.Reserved.FitsIn(step.Limit) {
+		step.Reserved.add(&load)
+		if step.Reserved.exceedsDrawLimit(&step.Limit) {
 			t.mayBeOvercommitted = true
 		}
 	}
@@ -120,7 +107,7 @@ func (t *Timeline) Add(start, end int64, load Load) {
 }
 
 // Remove releases a load that Add reserved.
-func (t *Timeline) Remove(start, end int64, load Load) { t.Add(start, end, Load{}.Minus(load)) }
+func (t *Timeline) Remove(start, end int64, load Load) { t.Add(start, end, load.Times(-1)) }
 
 // SetLimits replaces the limits, which are in ascending order. The first one
 // also holds before its Start, and no limits means zero.
@@ -134,10 +121,10 @@ func (t *Timeline) SetLimits(limits []Limit) {
 	t.mayBeOvercommitted = false
 	for index := range steps {
 		step := &steps[index]
-		if limits = skipLimits(limits, step.Start); !step.Reserved.FitsIn(limits[0].Load) {
+		if limits = skipLimits(limits, step.Start); step.Reserved.exceedsDrawLimit(&limits[0].Load) {
 			t.mayBeOvercommitted = true
 		}
-		if step.Limit = limits[0].Load; count == 0 || !haveEqualLoads(steps[count-1], *step) {
+		if step.Limit = limits[0].Load; count == 0 || !haveEqualLoads(&steps[count-1], step) {
 			steps[count] = *step
 			count++
 		}
@@ -155,7 +142,7 @@ func (t *Timeline) FitsLimits(limits []Limit, from int64) bool {
 			if limitIndex > 0 && index+1 < len(steps) && limits[limitIndex].Start >= steps[index+1].Start {
 				break
 			}
-			if !step.Reserved.FitsIn(limits[limitIndex].Load) {
+			if step.Reserved.exceedsDrawLimit(&limits[limitIndex].Load) {
 				return false
 			}
 		}
@@ -187,14 +174,15 @@ func (t *Timeline) Trim(now int64) {
 }
 
 // FindOvercommit returns the first step that contains or follows the time
-// from and whose reservations exceed its limit.
+// from and whose reservations exceed its limit on power or heat.
 func (t *Timeline) FindOvercommit(from int64) (Step, bool) {
 	if !t.mayBeOvercommitted {
 		return Step{}, false
 	}
-	for _, step := range t.Steps(from) {
-		if !step.Reserved.FitsIn(step.Limit) {
-			return step, true
+	steps := t.Steps(from)
+	for index := range steps {
+		if step := &steps[index]; step.Reserved.exceedsDrawLimit(&step.Limit) {
+			return *step, true
 		}
 	}
 	return Step{}, false
@@ -205,23 +193,49 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 	steps := t.Steps(start)
 	free := steps[0].Free()
 	for index := 1; index < len(steps) && steps[index].Start < end; index++ {
-		stepFree := steps[index].Limit.Minus(steps[index].Reserved)
-		free = Load{min(free.Power, stepFree.Power), min(free.Heat, stepFree.Heat)}
+		limit, reserved := &steps[index].Limit, &steps[index].Reserved
+		free.Power = min(free.Power, limit.Power-reserved.Power)
+		free.Heat = min(free.Heat, limit.Heat-reserved.Heat)
+		free.Memory = min(free.Memory, limit.Memory-reserved.Memory)
+		free.Storage = min(free.Storage, limit.Storage-reserved.Storage)
+		free.Slots = min(free.Slots, limit.Slots-reserved.Slots)
 	}
 	return free
 }
 
-// hasRoom reports whether load is free throughout [start, end).
-func (t *Timeline) hasRoom(start, end int64, load Load) bool {
-	steps := t.Steps(start)
+// FindShortfall returns the first shortfall of grant in the free load of its interval, and when that begins.
+func (t *Timeline) FindShortfall(grant Grant) (Shortfall, int64) {
+	return t.findShortfall(&grant, false)
+}
+
+// FindConflict is FindShortfall for a grant that the timeline already contains.
+func (t *Timeline) FindConflict(grant Grant) (Shortfall, int64) {
+	return t.findShortfall(&grant, true)
+}
+
+func (t *Timeline) findShortfall(grant *Grant, isReserved bool) (Shortfall, int64) {
+	steps := t.Steps(grant.Start)
 	for index := range steps {
-		if step := &steps[index]; index > 0 && step.Start >= end {
+		step := &steps[index]
+		if max(step.Start, grant.Start) >= grant.End {
 			break
-		} else if !step.Reserved.Plus(load).FitsIn(step.Limit) {
-			return false
+		}
+		reserved := &step.Reserved
+		if isReserved {
+			others := step.Reserved.Minus(grant.Load)
+			reserved = &others
+		}
+		if shortfall := grant.Load.findShortfall(&step.Limit, reserved); shortfall.IsFound() {
+			return shortfall, max(step.Start, grant.Start)
 		}
 	}
-	return true
+	return noShortfall, Forever
+}
+
+// CanReserve reports whether the load of grant is free throughout its interval.
+func (t *Timeline) CanReserve(grant Grant) bool {
+	shortfall, _ := t.findShortfall(&grant, false)
+	return !shortfall.IsFound()
 }
 
 // findStep returns the index of the step that contains time, or 0 for an earlier time.
@@ -274,7 +288,7 @@ func (t *Timeline) insertStep(index int, step Step) {
 
 func (t *Timeline) mergeWithPrevious(index int) {
 	switch {
-	case index == 0 || !haveEqualLoads(t.steps[index-1], t.steps[index]):
+	case index == 0 || !haveEqualLoads(&t.steps[index-1], &t.steps[index]):
 	case index < len(t.steps)/2:
 		copy(t.steps[1:], t.steps[:index])
 		t.steps, t.offset = t.steps[1:], t.offset+1
@@ -283,4 +297,7 @@ func (t *Timeline) mergeWithPrevious(index int) {
 	}
 }
 
-func haveEqualLoads(a, b Step) bool { return a.Limit == b.Limit && a.Reserved == b.Reserved }
+func haveEqualLoads(a, b *Step) bool {
+	// Most adjacent steps differ in power, and comparing that takes no call.
+	return a.Reserved.Power == b.Reserved.Power && a.Reserved == b.Reserved && a.Limit == b.Limit
+}

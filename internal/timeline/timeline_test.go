@@ -14,7 +14,11 @@ const horizon = 200
 type naiveTimeline [horizon + 1]Step
 
 func drawLoad(random *rand.Rand, limit int64) Load {
-	return Load{random.Int64N(limit), random.Int64N(limit)}
+	return Load{Power: random.Int64N(limit), Heat: random.Int64N(limit)}
+}
+
+func drawFootprint(random *rand.Rand, limit int64) Load {
+	return Load{Memory: random.Int64N(limit), Storage: random.Int64N(limit), Slots: random.Int64N(limit)}
 }
 
 // changeBoth applies one random change to both timelines.
@@ -22,7 +26,7 @@ func changeBoth(random *rand.Rand, timeline *Timeline, naive *naiveTimeline) {
 	start := random.Int64N(horizon)
 	end := start + random.Int64N(horizon-start+1)
 	if random.IntN(4) == 0 {
-		before, after := drawLoad(random, 200), drawLoad(random, 200)
+		before, after := drawLoad(random, 200).Plus(drawFootprint(random, 200)), drawLoad(random, 200).Plus(drawFootprint(random, 200))
 		timeline.SetLimits([]Limit{{start, before}, {end + 1 - end/horizon, after}})
 		for time := range naive {
 			if naive[time].Limit = before; int64(time) >= end+1-end/horizon {
@@ -31,7 +35,7 @@ func changeBoth(random *rand.Rand, timeline *Timeline, naive *naiveTimeline) {
 		}
 		return
 	}
-	load := drawLoad(random, 30)
+	load := drawLoad(random, 30).Plus(drawFootprint(random, 15))
 	timeline.Add(start, end, load)
 	if random.IntN(3) == 0 {
 		timeline.Remove(start, end, load)
@@ -54,11 +58,11 @@ func TestTimelineMatchesNaiveSteps(t *testing.T) {
 			copied.CopyFrom(&timeline, now)
 			minimum, overcommitAt := naive[now].Free(), int64(-1)
 			for time := now; time <= horizon; time++ {
-				if !haveEqualLoads(timeline.At(time), naive[time]) || !haveEqualLoads(copied.At(time), naive[time]) {
+				if step, copiedStep := timeline.At(time), copied.At(time); !haveEqualLoads(&step, &naive[time]) || !haveEqualLoads(&copiedStep, &naive[time]) {
 					t.Fatalf("seed %d: step at %d = %+v, copy %+v, expected %+v", seed, time, timeline.At(time), copied.At(time), naive[time])
 				}
 				free := naive[time].Free()
-				minimum = Load{min(minimum.Power, free.Power), min(minimum.Heat, free.Heat)}
+				minimum = minimum.Min(free)
 				if actual := timeline.MinimumFree(now, time+1); actual != minimum {
 					t.Fatalf("seed %d: MinimumFree(%d, %d) = %+v, expected %+v", seed, now, time+1, actual, minimum)
 				}
@@ -70,7 +74,7 @@ func TestTimelineMatchesNaiveSteps(t *testing.T) {
 				t.Fatalf("seed %d: FindOvercommit = %+v, %v, expected time %d", seed, step, found, overcommitAt)
 			}
 			for steps := timeline.Steps(now); len(steps) > 1; steps = steps[1:] {
-				if haveEqualLoads(steps[0], steps[1]) {
+				if haveEqualLoads(&steps[0], &steps[1]) {
 					t.Fatalf("seed %d: adjacent steps are equal: %+v", seed, steps[:2])
 				}
 			}
@@ -106,7 +110,9 @@ func TestFitsLimitsPredictsAnOvercommit(t *testing.T) {
 func findNaiveEnd(naive *naiveTimeline, demand *Demand) int64 {
 	remaining := demand.Work
 	for time := demand.Start; time < demand.End; time++ {
-		if demand.Load.FitsIn(naive[time].Free()) {
+		if !demand.Footprint.FitsIn(naive[time].Free()) {
+			remaining = demand.Work
+		} else if demand.Load.FitsIn(naive[time].Free()) {
 			remaining -= demand.Load.Power
 		} else if demand.IsContinuous {
 			remaining = demand.Work
@@ -131,6 +137,9 @@ func TestFitIsValidAndForRigidJobsEarliest(t *testing.T) {
 			Load: load, MinPower: load.Power, Work: 1 + random.Int64N(60*load.Power),
 			Start: random.Int64N(50), LatestStart: Forever, End: horizon - random.Int64N(50), IsContinuous: random.IntN(3) == 0,
 		}
+		if seed%3 == 0 {
+			demand.Footprint = drawFootprint(random, 20)
+		}
 		if !isRigid {
 			demand.MinPower, demand.MinRun, demand.LatestStart = 1+random.Int64N(load.Power), random.Int64N(10), demand.Start+random.Int64N(100)
 			demand.Headroom = drawLoad(random, 5)
@@ -146,6 +155,9 @@ func TestFitIsValidAndForRigidJobsEarliest(t *testing.T) {
 			continue
 		}
 		foundCount++
+		if occupation := demand.GetOccupation(profile); !occupation.Load.FitsIn(timeline.MinimumFree(occupation.Start, occupation.End)) {
+			t.Fatalf("seed %d: the footprint of %+v is not free throughout %+v", seed, demand, profile)
+		}
 		work, previousEnd := int64(0), demand.Start
 		for index, grant := range profile {
 			isOrdered := grant.Start >= previousEnd && grant.End > grant.Start && grant.End <= demand.End && profile[0].Start <= demand.LatestStart
@@ -161,6 +173,22 @@ func TestFitIsValidAndForRigidJobsEarliest(t *testing.T) {
 	}
 	if foundCount < 5_000 {
 		t.Errorf("%d demands fitted, expected at least 5000", foundCount)
+	}
+}
+
+func TestFindShortfallNamesTheResourceAndItsDeficit(t *testing.T) {
+	free := Load{Power: 10, Heat: 10, Memory: 10, Storage: -5, Slots: 10}
+	for load, expected := range map[Load]Shortfall{
+		{Power: 10, Heat: 10, Memory: 10, Slots: 10}: noShortfall,
+		{Power: 11, Heat: 12}:                        {Power, 11, 10},
+		{Heat: 12}:                                   {Heat, 12, 10},
+		{Memory: 13}:                                 {Memory, 13, 10},
+		{Storage: 1}:                                 {Storage, 1, -5},
+		{Slots: 14}:                                  {Slots, 14, 10},
+	} {
+		if actual := load.FindShortfall(free); actual != expected {
+			t.Errorf("shortfall of %+v = %+v, expected %+v", load, actual, expected)
+		}
 	}
 }
 

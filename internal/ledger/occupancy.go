@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A job's memory, storage and slot are its footprint. A cell's timeline has each
+// footprint over the interval in which the job is expected to occupy it:
+//
+//   - An advance reservation occupies its window, and the storage of Task.StorageCells.
+//   - An instance occupies its cell, and its object the replicas, until the end of its
+//     reservation, or indefinitely if that does not cover its work.
+//   - Any other object occupies its replicas indefinitely.
+//
+// A job may outlast that interval, and a limit cannot take a footprint back. So
+// unlike power, a footprint is checked when it is admitted and not afterwards: a
+// window against the timeline, and an instance against the present occupancy.
+
+// unboundedMemory is the capacity of a cell whose agent declares none.
+const unboundedMemory = 1 << 60
+
+// GetCapacity returns the footprint that the cell has room for.
+func GetCapacity(cell *ledgerpb.Cell) timeline.Load {
+	return timeline.Load{Memory: cmp.Or(cell.Agent.GetMemoryBytes(), unboundedMemory), Storage: cell.Agent.GetStorageBytes(), Slots: MaxTasksPerCell}
+}
+
+// GetVacancy returns the capacity that is not occupied at present. An advance reservation occupies only its slot.
+func (c *Cell) GetVacancy() timeline.Load {
+	return c.capacity.Minus(timeline.Load{Memory: c.ReservedMemory, Storage: c.ReservedStorage, Slots: int64(c.TaskCount())})
+}
+
+// ComputeReservedBytes returns the storage that each replica of a job reserves:
+// the acknowledged version, its successor in transit, and the inputs.
+func ComputeReservedBytes(spec *ledgerpb.Spec) int64 {
+	byteCount := 2 * spec.StateBytes
+	for _, input := range spec.Inputs {
+		byteCount += input.SizeBytes
+	}
+	return byteCount
+}
+
+// GetInstanceFootprint returns what an instance of the job occupies, apart from the storage of its object.
+func GetInstanceFootprint(spec *ledgerpb.Spec) timeline.Load {
+	return timeline.Load{Memory: spec.MemoryBytes, Slots: 1}
+}
+
+// HasAdvanceReservation reports whether the task, which may be nil, has a reservation and no instance yet.
+func HasAdvanceReservation(task *ledgerpb.Task) bool {
+	return !IsStarted(task) && len(task.GetReservation()) > 0
+}
+
+// GetOccupation returns the instance's footprint on the named cell, which is the task's cell or move target, and its interval.
+func GetOccupation(task *ledgerpb.Task, cellName string) timeline.Grant {
+	occupation, segments := timeline.Grant{End: timeline.Forever, Load: GetInstanceFootprint(task.Spec)}, task.Reservation
+	switch {
+	case task.Cell != cellName:
+		segments = task.Move.Reservation
+	case HasAdvanceReservation(task):
+		occupation.Start = segments[0].Start
+	case !IsStarted(task):
+		return timeline.Grant{}
+	case EstimateWorkDone(task, timeline.Forever) < ComputeTotalWork(task):
+		return occupation
+	}
+	if len(segments) > 0 {
+		occupation.End = segments[len(segments)-1].End
+	}
+	return occupation
+}
+
+// GetStorageEnd returns until when the object of the task, which may be nil, occupies its replicas.
+func GetStorageEnd(task *ledgerpb.Task) int64 {
+	switch {
+	case task.GetMove().GetTarget() != "":
+		return GetOccupation(task, task.Move.Target).End
+	case len(task.GetReservation()) > 0:
+		return GetOccupation(task, task.Cell).End
+	}
+	return timeline.Forever
+}
+
+// GetStorageReservation returns what the task's advance reservation holds on each of its StorageCells.
+func GetStorageReservation(task *ledgerpb.Task) timeline.Grant {
+	reservation := GetOccupation(task, task.Cell)
+	reservation.Load = timeline.Load{Storage: ComputeReservedBytes(task.Spec)}
+	return reservation
+}
+
+// StorageReservations yields, in order of id, the tasks whose advance reservation holds storage on this cell.
+func (c *Cell) StorageReservations() iter.Seq[*ledgerpb.Task] {
+	return readRecords(c.storageTaskIDs, c.state.Task)
+}
+
+// StorageReservationCount returns the number of tasks that StorageReservations yields.
+func (c *Cell) StorageReservationCount() int { return len(c.storageTaskIDs) }
+
+// replaceTaskStorage updates the storage that depends on the record of a task. old or task may be nil.
+func (s *State) replaceTaskStorage(old, task *ledgerpb.Task) {
+	record := cmp.Or(task, old)
+	if record.GetSpec() == nil || !NeedsObject(record.Spec) {
+		return
+	}
+	for cell := range s.listStorageCells(old) {
+		if cell.storageTaskIDs.Contains(old.Id) {
+			cell.storageTaskIDs.Remove(old.Id)
+			cell.Timeline.RemoveGrant(GetStorageReservation(old))
+		}
+	}
+	for cell := range s.listStorageCells(task) {
+		cell.storageTaskIDs.Add(task.Id)
+		cell.Timeline.AddGrant(GetStorageReservation(task))
+	}
+	object, oldEnd, end := s.objects[record.Id], GetStorageEnd(old), GetStorageEnd(task)
+	for _, replica := range object.GetReplicas() {
+		budget, storage := &s.cells.Get(replica.Cell).Timeline, timeline.Load{Storage: object.ReservedBytes}
+		budget.Add(oldEnd, end, storage)
+		budget.Remove(end, oldEnd, storage)
+	}
+}
+
+// listStorageCells yields the cells on which the task, which may be nil, reserves
+// storage. It skips one that a leader of release 0.1.0 has deleted meanwhile.
+func (s *State) listStorageCells(task *ledgerpb.Task) iter.Seq[*Cell] {
+	return func(yield func(*Cell) bool) {
+		if !HasAdvanceReservation(task) {
+			return
+		}
+		for _, name := range task.StorageCells {
+			if cell := s.cells.Get(name); cell != nil && !yield(cell) {
+				return
+			}
+		}
+	}
+}
+
+// replaceObjectStorage updates the timelines of the replicas whose storage differs between old and object. Either may be nil.
+func (s *State) replaceObjectStorage(old, object *ledgerpb.Object) {
+	var end int64
+	addStorage := func(cellName string, byteCount int64) {
+		if byteCount == 0 {
+			return
+		}
+		if end == 0 {
+			end = GetStorageEnd(s.tasks.peek(cmp.Or(object, old).Id))
+		}
+		s.cells.Get(cellName).Timeline.Add(0, end, timeline.Load{Storage: byteCount})
+	}
+	for _, replica := range old.GetReplicas() {
+		if FindReplica(object, replica.Cell) == nil {
+			addStorage(replica.Cell, -old.ReservedBytes)
+		}
+	}
+	for _, replica := range object.GetReplicas() {
+		byteCount := object.ReservedBytes
+		if FindReplica(old, replica.Cell) != nil {
+			byteCount -= old.ReservedBytes
+		}
+		addStorage(replica.Cell, byteCount)
+	}
+}
+
+// restoreStorage adds the cell's objects and storage reservations to its new timeline.
+func (c *Cell) restoreStorage() {
+	for object := range c.Objects() {
+		c.Timeline.Add(0, GetStorageEnd(c.state.tasks.peek(object.Id)), timeline.Load{Storage: object.ReservedBytes})
+	}
+	for task := range c.StorageReservations() {
+		c.Timeline.AddGrant(GetStorageReservation(task))
+	}
+}
+
+// checkOccupancy checks the footprints that the change admits, after it is installed.
+func (s *State) checkOccupancy(change *Change) error {
+	if !change.Transaction.ChecksOccupancy || s.IsReconciling() {
+		return nil
+	}
+	for _, replacement := range change.Tasks {
+		if err := s.checkAdmission(change, replacement.Old, replacement.New); err != nil {
+			return fmt.Errorf("task %d: %w", replacement.New.Id, err)
+		}
+	}
+	return nil
+}
+
+func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
+	cellName := task.GetCell()
+	if IsStarted(old) {
+		if cellName = task.GetMove().GetTarget(); cellName == old.Move.GetTarget() {
+			return nil
+		}
+	}
+	if cellName == "" || task.Spec.MemoryBytes == 0 && len(task.StorageCells) == 0 {
+		return nil
+	}
+	cell, now := s.cells.Get(cellName), change.Transaction.Time
+	occupation := GetOccupation(task, cellName)
+	if shortfall := occupation.Load.FindShortfall(cell.GetVacancy().Plus(occupation.Load)); IsStarted(task) && shortfall.IsFound() {
+		return describeShortfall(cell, now, shortfall)
+	}
+	// The window is checked once. Instances that the same transaction delays may extend into it.
+	if old.GetCell() == cellName && GetOccupation(old, cellName).End == occupation.End || revisesOtherInstance(change, task) {
+		return nil
+	}
+	if task.Cell == cellName && len(task.Reservation) > 0 {
+		occupation.Start = task.Reservation[0].Start
+	}
+	err := cell.checkWindow(now, occupation)
+	for storageCell := range s.listStorageCells(task) {
+		err = cmp.Or(err, storageCell.checkWindow(now, GetStorageReservation(task)))
+	}
+	return err
+}
+
+func revisesOtherInstance(change *Change, task *ledgerpb.Task) bool {
+	for _, other := range change.Tasks {
+		if other.New != task && IsStarted(other.Old) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkWindow returns an error if a resource of grant, which the timeline contains, is overcommitted in its interval.
+func (c *Cell) checkWindow(now int64, grant timeline.Grant) error {
+	c.restoreTimeline(now)
+	grant.Start = max(now, grant.Start)
+	if shortfall, time := c.Timeline.FindConflict(grant); shortfall.IsFound() {
+		return describeShortfall(c, time, shortfall)
+	}
+	return nil
+}
+
+func describeShortfall(cell *Cell, time int64, shortfall timeline.Shortfall) error {
+	return fmt.Errorf("cell %q at time %d: %v requested=%d available=%d: %w",
+		cell.Name, time, shortfall.Resource, shortfall.Requested, shortfall.Available, ErrOvercommitted)
+}
