@@ -79,6 +79,7 @@ type agent struct {
 	timers         timerQueue
 	threads        *threadGovernor
 	connectionPool *checkpoint.ConnectionPool
+	writeBacklog   writeBacklog
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
@@ -104,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	a.sensor, a.timers.changed, a.threads = newSensor(a), newSignal(), newThreadGovernor(len(identity.Cells))
+	a.writeBacklog.sampledAt = a.startedAt
 	a.lease.agent, a.connectionPool = a, newConnectionPool(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
 		return err

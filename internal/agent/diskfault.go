@@ -13,27 +13,36 @@ import (
 // minFreeBytes is what a job needs beside its state, for its logs and outputs.
 const minFreeBytes = 16 << 20
 
-var errDiskShortage = errors.New("the cell's disk may have made the job fail")
+var errDiskShortage = errors.New("the cell's disk has no room")
 
-// checkFreeSpace returns errDiskShortage unless the job could still write all
-// that its task allows. A program that meets a full disk just exits with an
-// error, and it may have removed its partial files by then.
-func (w *workspace) checkFreeSpace() error {
+// measureFreeSpace returns the free bytes of the directory's file system, or errDiskShortage if no job could use it.
+func measureFreeSpace(directory string) (int64, error) {
 	var status unix.Statfs_t
-	if err := unix.Statfs(w.directory, &status); err != nil {
-		return fmt.Errorf("%w: statfs: %w", errDiskShortage, err)
+	if err := unix.Statfs(directory, &status); err != nil {
+		return 0, fmt.Errorf("%w: statfs: %w", errDiskShortage, err)
 	}
 	if status.Flags&unix.ST_RDONLY != 0 || status.Files > 0 && status.Ffree == 0 {
-		return fmt.Errorf("%w: it is read-only or has no free inode", errDiskShortage)
+		return 0, fmt.Errorf("%w: it is read-only or has no free inode", errDiskShortage)
 	}
-	freeBytes, neededBytes := int64(status.Bavail)*status.Frsize, minFreeBytes+w.job.Task.Spec.StateBytes
-	if freeBytes < neededBytes {
-		neededBytes = max(minFreeBytes, neededBytes-measureDiskUsage(w.job.StateDirectory))
+	freeBytes := int64(status.Bavail) * status.Frsize
+	if freeBytes < minFreeBytes {
+		return 0, fmt.Errorf("%w: it has %d bytes free, and needs %d", errDiskShortage, freeBytes, minFreeBytes)
 	}
-	if freeBytes < neededBytes {
-		return fmt.Errorf("%w: it has %d bytes free, and the job may write %d", errDiskShortage, freeBytes, neededBytes)
+	return freeBytes, nil
+}
+
+// findSpaceShortage describes why the job could not have written all that its task allows, or returns "". A
+// program that meets a full disk just exits with an error, and it may have removed its partial files by then.
+func (w *workspace) findSpaceShortage() (string, error) {
+	freeBytes, err := measureFreeSpace(w.directory)
+	neededBytes := minFreeBytes + w.job.Task.Spec.StateBytes
+	if err != nil || freeBytes >= neededBytes {
+		return "", err
 	}
-	return nil
+	if neededBytes -= measureDiskUsage(w.job.StateDirectory); freeBytes >= neededBytes {
+		return "", nil
+	}
+	return fmt.Sprintf("the cell's disk has %d bytes free, and the job may write %d", freeBytes, neededBytes), nil
 }
 
 // measureDiskUsage returns the bytes allocated to the readable part of a directory tree.

@@ -35,6 +35,8 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		err = c.checkCopy(ctx, operation)
 	case core.OperationFetch:
 		err = c.fetchCopy(ctx, operation)
+	case core.OperationProbe:
+		err = c.probeDisk()
 	case core.OperationList:
 		result.Versions, err = c.listVersions()
 	case core.OperationDelete:

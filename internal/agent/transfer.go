@@ -71,6 +71,9 @@ func (c *cell) endTransfer(access checkpoint.Access, err error) {
 		switch id := uint64(access.Object); {
 		case access.Write:
 			c.core.EndPush(id)
+			if err != nil {
+				c.core.SuspectDisk()
+			}
 		case errors.Is(err, checkpoint.ErrCorrupt):
 			c.core.SuspectObject(id)
 		case errors.Is(err, checkpoint.ErrNotFound):

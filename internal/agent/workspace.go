@@ -194,7 +194,7 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
 	if operation.HasFailed && task.Spec.Exec != nil {
-		if err := w.checkFreeSpace(); err != nil {
+		if result.SuspectedCellFault, err = w.findSpaceShortage(); err != nil {
 			return err
 		}
 	}

@@ -71,6 +71,7 @@ type Cell struct {
 
 	budget    budget
 	sensor    sensorStatus
+	disk      diskWatchdog
 	store     store
 	inventory inventory
 }
@@ -78,7 +79,7 @@ type Cell struct {
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
 func NewCell(config Config, effects Effects) *Cell {
 	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}}
-	c.store.scrubAt, c.store.retryAt = Never, Never
+	c.store.scrubAt, c.store.retryAt, c.disk.probeAt = Never, Never, Never
 	for _, id := range config.StoredObjects {
 		c.getObject(id).isStored = true
 	}
@@ -117,6 +118,7 @@ func (c *Cell) ApplyUpdate(update *agentpb.ScheduleUpdate) {
 	}
 	if update.Record != nil {
 		c.sensor.isRecordedAsLost, c.sensor.reportAt = update.Record.Agent.GetSensorLost(), 0
+		c.disk.observeRecord(update.Record)
 		c.setReconciliation(update.Record.Reconciliation)
 	}
 	for _, task := range update.Tasks {
@@ -161,6 +163,14 @@ func (c *Cell) EndSession(now int64) {
 	}
 }
 
+// Relinquish stops every job, because another process has the cell. Stored data stays until a schedule omits it.
+func (c *Cell) Relinquish() {
+	for _, j := range c.jobs.all {
+		j.task = nil
+	}
+	c.wakeJobs()
+}
+
 // IsPlatformEvacuating reports whether periodic checkpoints must yield the link.
 func (c *Cell) IsPlatformEvacuating() bool { return c.flags.GetPlatformEvacuating() }
 
@@ -175,7 +185,10 @@ func (c *Cell) SetClockOffset(offset int64) {
 // CompleteOperation records the end of an operation that Effects.StartOperation began.
 func (c *Cell) CompleteOperation(now int64, operation *Operation, result Result) {
 	c.now = max(c.now, now)
+	c.disk.observeCompletion(operation, result)
 	switch {
+	case operation.Kind == OperationProbe:
+		c.completeProbe(result)
 	case operation.Kind == OperationList:
 		c.completeListing(result)
 	case operation.Task == nil:
@@ -204,7 +217,7 @@ func (c *Cell) Advance(now int64) {
 	clear(c.visitedJobs)
 	c.visitedJobs = c.visitedJobs[:0]
 	c.advanceObjects()
-	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus())
+	wakeAt := min(c.store.scrubAt, c.store.retryAt, c.budget.wakeAt, c.advanceInventory(), c.reportSensorStatus(), c.watchDisk())
 	for _, jobWakeAt := range c.jobs.wakeTimes {
 		wakeAt = min(wakeAt, jobWakeAt)
 	}

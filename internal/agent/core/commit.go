@@ -168,6 +168,7 @@ func (c *Cell) completeCapture(j *job, result Result) {
 		k.content, k.outputCount, k.isCaptured = result.Content, j.outputCount, true
 		k.workDone -= result.UnsavedWork
 		if k.purpose == PurposeResult {
+			j.exit.SuspectedCellFault = SanitizeMessage(result.SuspectedCellFault)
 			c.sealExit(j)
 		} else if k.purpose != PurposePrecopy {
 			c.recordEvent(j, &umbrav1.JobEvent{

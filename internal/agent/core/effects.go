@@ -62,6 +62,8 @@ const (
 	OperationDelete
 	// OperationList lists the stored versions of all objects.
 	OperationList
+	// OperationProbe writes and syncs a small file, and checks that the disk has room.
+	OperationProbe
 )
 
 // Purpose is the reason for a capture or a transfer. A lower value has precedence on the link.
@@ -128,7 +130,7 @@ const (
 	StatusLost
 	// StatusJobFailed means that the job cannot start, or exceeds its storage.
 	StatusJobFailed
-	// StatusDiskAtFault means that the cell's disk may have caused the failure of the job.
+	// StatusDiskAtFault means that the job has failed on a disk that cannot store its result.
 	StatusDiskAtFault
 )
 
@@ -146,6 +148,8 @@ type Result struct {
 	UnsavedWork int64
 	// PausedTime is for how long a capture kept a program from running.
 	PausedTime int64
+	// SuspectedCellFault, after the capture of a failed job's result, says why the cell may have caused the failure.
+	SuspectedCellFault string
 	// Receipts holds one entry for each member of a chain that verified the version.
 	Receipts []*ledgerpb.Receipt
 	// BytesSent counts the bytes that a replication, or a capture in parts, sent to its first hop.

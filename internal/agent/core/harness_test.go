@@ -32,6 +32,7 @@ type harness struct {
 	sequence uint64
 
 	operations   []*core.Operation
+	probes       []*core.Operation
 	cancelled    []*core.Operation
 	reports      []*pb.Report
 	lastNumber   uint64
@@ -44,7 +45,11 @@ type harness struct {
 }
 
 func (h *harness) StartOperation(operation *core.Operation) {
-	h.operations = append(h.operations, operation)
+	if operation.Kind == core.OperationProbe {
+		h.probes = append(h.probes, operation)
+	} else {
+		h.operations = append(h.operations, operation)
+	}
 }
 
 func (h *harness) CancelOperation(operation *core.Operation) {

@@ -44,7 +44,7 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 		return v.retry.retryAt
 	case !v.isListed:
 		v.isListing = true
-		c.effects.StartOperation(&Operation{Kind: OperationList})
+		c.startOperation(&Operation{Kind: OperationList})
 	default:
 		part := v.unreported[:min(len(v.unreported), maxInventoryPartLength)]
 		v.reportNumber = c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Inventory{

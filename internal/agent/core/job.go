@@ -237,7 +237,7 @@ func (c *Cell) startJobOperation(j *job, operation *Operation) {
 	}
 	j.operation, j.isCancelled = operation, false
 	c.countStaging(operation, 1)
-	c.effects.StartOperation(operation)
+	c.startOperation(operation)
 }
 
 // countStaging counts an operation that copies a task's inputs as a reception.

@@ -229,7 +229,7 @@ func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	operation.DataBytes = o.record.GetReservedBytes()
 	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling()
 	c.countOperation(operation, 1)
-	c.effects.StartOperation(operation)
+	c.startOperation(operation)
 }
 
 func (c *Cell) countOperation(operation *Operation, delta int) {

@@ -81,6 +81,7 @@ func (c *Cell) reportCommit(j *job) {
 		report.Kind = &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
 			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
 			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: k.receipts,
+			SuspectedCellFault: exit.SuspectedCellFault,
 		}}
 	} else {
 		request := &ledgerpb.CheckpointReport{Instance: j.identify(), Checkpoint: checkpoint, Receipts: k.receipts, TransferredBytes: k.priorBytes + k.bytesSent}
