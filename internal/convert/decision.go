@@ -33,6 +33,7 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_REBALANCED:             "capacity changed, and the task has a new plan",
 	umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:       "an operator has paused admission",
 	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:        "the ledger was restored, and the job resumes from the last checkpoint that it records",
+	umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE:       "the job may still be running, and resumes elsewhere once its cell is declared lost or waiting would cost its deadline",
 }
 
 // decisionBlock allocates the usual messages of a decision at once.
@@ -83,6 +84,12 @@ func describeReason(decision *ledgerpb.Decision) string {
 	cause := reasonMessages[decision.Reason]
 	if decision.Outcome == umbrav1.Outcome_OUTCOME_ACCEPTED && decision.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		return cause
+	}
+	if decision.SilentPlatform != "" {
+		return "platform " + decision.SilentPlatform + " is unreachable; " + cause
+	}
+	if decision.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE {
+		return "cell " + decision.Cell + " is unreachable; " + cause
 	}
 	if decision.Resource != umbrav1.Resource_RESOURCE_UNSPECIFIED {
 		cause += " (" + formatQuantity(decision.Resource, decision.Requested) + " requested, " + formatQuantity(decision.Resource, decision.Available) + " available)"

@@ -13,10 +13,12 @@ const minSheddingSlack = 3_000
 
 // GetSheddingClass returns the class of a started task when its cell senses a limit
 // below its reservations. Lower classes lose power first: by priority, but a
-// job without slack to lose only just before the critical ones.
+// job without slack to lose only just before the critical ones, and an overrunning one before all.
 func GetSheddingClass(task *ledgerpb.Task) int {
 	const critical = int(umbrav1.Priority_PRIORITY_CRITICAL)
 	switch priority := int(task.Spec.Priority); {
+	case IsOverrunning(task):
+		return 0
 	case priority == critical:
 		return 2 * critical
 	case getSlack(task) < minSheddingSlack:

@@ -314,7 +314,7 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	p.scheduleRetry(now, w, old)
 	if ledger.IsStarted(old) {
 		// If that changes nothing, the next cell with enough free load pulls the task.
-		if p.retryStartedTask(now, old); p.backlog.waiters[w.id] == w && old.Move == nil {
+		if p.retryStartedTask(now, old); p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
 			p.setTier(w, old, tierWithinShare)
 		}
 		return

@@ -23,7 +23,7 @@ const cutPadding = 300
 //  2. It throttles or suspends started tasks that still finish in time.
 //  3. It takes the profile from started tasks, the least work for each watt first.
 //
-// Critical tasks yield only after all others. Last, it gives back what the later
+// Overrunning jobs yield before all others, and critical tasks after. Last, it gives back what the later
 // steps made unnecessary.
 type cellPlan struct {
 	planner *Planner
@@ -42,6 +42,8 @@ type cellPlan struct {
 	rank                         class
 	// extraPadding is added to the profiles of postponed holders.
 	extraPadding int64
+	// graceEnd is the latest graceEnd of the holders.
+	graceEnd int64
 }
 
 // holder is a task with a reservation on the cell.
@@ -57,6 +59,9 @@ type holder struct {
 	// A relocatable holder loses no work with its profile, because it continues on another cell.
 	isRelocatable bool
 	isChanged     bool
+	// isDropped is set if profile no longer finishes a running holder. It keeps its original profile until graceEnd at least.
+	isDropped bool
+	graceEnd  int64
 }
 
 // newCellPlan returns a draft of the cell. It reuses the storage of the last one, unless keepPlan has taken that.
@@ -132,8 +137,12 @@ func (c *cellPlan) resolveOvercommit() bool {
 	slices.SortStableFunc(candidates, func(a, b *holder) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority), cmp.Compare(b.slack, a.slack))
 	})
-	criticalIndex, _ := slices.BinarySearchFunc(candidates, classCritical, func(h *holder, rank class) int { return cmp.Compare(h.rank, rank) })
-	for _, group := range [][]*holder{candidates[:criticalIndex], candidates[criticalIndex:]} {
+	compareRank := func(h *holder, rank class) int { return cmp.Compare(h.rank, rank) }
+	ordinaryIndex, _ := slices.BinarySearchFunc(candidates, classOverShare, compareRank)
+	criticalIndex, _ := slices.BinarySearchFunc(candidates, classCritical, compareRank)
+	c.revokeReservations(candidates[:ordinaryIndex])
+	c.dropTasks(candidates[:ordinaryIndex])
+	for _, group := range [][]*holder{candidates[ordinaryIndex:criticalIndex], candidates[criticalIndex:]} {
 		c.revokeReservations(group)
 		c.postponeTasks(group)
 		c.dropTasks(group)
@@ -206,14 +215,14 @@ func (c *cellPlan) refitHolder(h *holder, finishMargin int64) {
 	c.budget.RemoveProfile(h.profile)
 	profile, found := c.budget.Fit(&demand, p.scratch.profile)
 	if p.scratch.profile = profile; found {
-		h.profile, h.isChanged = slices.Clone(profile), true
+		h.profile, h.isChanged, h.isDropped = slices.Clone(profile), true, false
 	}
 	c.budget.AddProfile(h.profile)
 }
 
 // dropTasks takes the profile from running holders until none that can lose it is in an overcommit.
 func (c *cellPlan) dropTasks(group []*holder) {
-	for {
+	for len(group) > 0 {
 		step, found := c.budget.FindOvercommit(c.now)
 		if !found {
 			return
@@ -224,7 +233,7 @@ func (c *cellPlan) dropTasks(group []*holder) {
 		}
 		var victim *holder
 		for _, holder := range group {
-			if holder.canLose && c.isInOvercommit(holder) && (victim == nil || cmp.Or(
+			if holder.canLose && !holder.isDropped && c.isInOvercommit(holder) && (victim == nil || cmp.Or(
 				cmp.Compare(holder.rank, victim.rank), cmp.Compare(holder.task.Spec.Priority, victim.task.Spec.Priority),
 				compareBools(holder.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
 				cmp.Compare(getLossPerWatt(holder), getLossPerWatt(victim))) < 0) {
@@ -234,16 +243,44 @@ func (c *cellPlan) dropTasks(group []*holder) {
 		if victim == nil {
 			return
 		}
-		c.setProfile(victim, nil)
+		c.dropHolder(victim, step.Start)
 	}
 }
 
-// estimateLoss returns the work that a running holder loses with its profile.
+// dropHolder takes the profile from a running holder. One that can use the time
+// until overcommitStart, to exit or to save its state, keeps that part.
+func (c *cellPlan) dropHolder(h *holder, overcommitStart int64) {
+	var profile []timeline.Grant
+	if h.rank == classOverrun || h.task.Spec.StopGracePeriod > 0 {
+		profile = truncateProfile(h.profile, max(overcommitStart, h.graceEnd))
+	}
+	c.setProfile(h, profile)
+	h.isDropped = true
+}
+
+// truncateProfile returns a copy of the part of profile before end.
+func truncateProfile(profile []timeline.Grant, end int64) []timeline.Grant {
+	var truncated []timeline.Grant
+	for _, grant := range profile {
+		if grant.Start < end {
+			grant.End = min(grant.End, end)
+			truncated = append(truncated, grant)
+		}
+	}
+	return truncated
+}
+
+// estimateLoss returns the work that a running holder risks with its profile.
+// What it could not take to another cell counts twice, because fewer outcomes rescue it.
 func (c *cellPlan) estimateLoss(h *holder) int64 {
 	if h.isRelocatable {
 		return relocationLoss
 	}
-	return 1 + ledger.EstimateWorkDone(h.task, c.now)
+	kind := interruptionMove
+	if h.task.Spec.Exec != nil && h.task.Spec.ForbidSuspension && h.graceEnd == 0 {
+		kind = interruptionFence
+	}
+	return 1 + ledger.EstimateWorkDone(h.task, c.now) + estimateLostWork(c.now, h.task, kind)
 }
 
 func compareBools(a, b bool) int {
@@ -269,13 +306,16 @@ func (c *cellPlan) restoreHolder(h *holder) {
 	}
 	c.setProfile(h, changed)
 	c.changedCount++
-	if h.isRunning && len(h.profile) == 0 {
-		if c.refitHolder(h, 0); len(h.profile) == 0 {
-			work := c.estimateLoss(h)
-			if c.droppedWork += work; !h.isRelocatable && (h.rank != classOverShare && c.rank != classCritical || h.rank == c.rank) {
-				c.droppedPeerWork += work
-			}
-		}
+	if h.isDropped && h.rank != classOverrun {
+		c.refitHolder(h, 0)
+	}
+	if !h.isDropped {
+		return
+	}
+	work := c.estimateLoss(h)
+	c.droppedWork += work
+	if !h.isRelocatable && (h.rank > classOverShare && c.rank != classCritical || h.rank == c.rank) {
+		c.droppedPeerWork += work
 	}
 }
 
@@ -305,7 +345,9 @@ func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.
 		fenceInstance(c.now, task)
 		task.Status, task.Cell, task.Reservation = ledgerpb.Status_STATUS_PENDING, "", nil
 	default:
-		if replaceProfile(c.now, task, h.profile); computeRemainingWork(c.now, task) == 0 {
+		replaceProfile(c.now, task, h.profile)
+		trimOverrun(task, ledger.EstimateWorkDone(task, Never))
+		if computeRemainingWork(c.now, task) == 0 {
 			// Only padding was left, and the exit report is on its way.
 			return task
 		}

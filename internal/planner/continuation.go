@@ -29,16 +29,45 @@ func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
 		return
 	}
 	// A silent cell may have finished the job, and its liveness decides what happens otherwise.
-	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) || getReservationEnd(task) > now || !ledger.IsAccepting(task.Decision.Outcome) {
+	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) {
+		return
+	}
+	if getReservationEnd(task) > now {
+		p.prepareSuspension(now, old)
+		return
+	}
+	if !ledger.IsAccepting(task.Decision.Outcome) {
 		return
 	}
 	why := p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), false)
-	if replaceProfile(now, task, nil); now >= computeExpiry(task) {
+	replaceProfile(now, task, nil)
+	trimOverrun(task, task.WorkDone)
+	if task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || hasLostReservation(task)) {
+		fenceInstance(now, task)
+		task.Status, task.Cell = ledgerpb.Status_STATUS_PENDING, ""
+	}
+	if now >= computeExpiry(task) {
 		p.rejectExpired(now, task, why)
 	} else {
 		decideWithCause(now, task, why)
 	}
 	_ = p.commit(p.newTransaction(now, task))
+}
+
+// prepareSuspension handles a started task whose reservation ends before its work. If it has yielded the rest and has
+// a stop signal, a move without a target lets it save its state in its last grace period, and so continue on any cell.
+func (p *Planner) prepareSuspension(now int64, task *ledgerpb.Task) {
+	retry := getReservationEnd(task)
+	if gracePeriod := task.Spec.StopGracePeriod; gracePeriod > 0 && hasLostReservation(task) && now >= p.custodian.moveRetryTimes[task.Id] {
+		if now < retry-gracePeriod {
+			retry -= gracePeriod
+		} else if p.custodian.startMove(now, task, placement{}, task.Decision.Reason) {
+			return
+		}
+	}
+	if w := p.backlog.waiters[task.Id]; task.Spec.Exec != nil {
+		p.setRetry(w, min(w.retry, retry))
+	}
 }
 
 // rejectHopeless rejects task, a new record of a started task, if it is so far behind that it cannot
@@ -59,6 +88,9 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*
 	cell, owner := p.fleet.cells.Get(task.Cell), p.getTenant(task.Tenant)
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
 		return nil, false
+	}
+	if ledger.IsOverrunning(task) {
+		return nil, !p.mustAwaitFill(task) && p.extendOverrun(now, task)
 	}
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
@@ -121,7 +153,9 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
 	transferTime = handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount)
-	if getGracePeriod(now, task) > 0 && !queued.isFull(platform.getBackplaneRate()) {
+	if ledger.IsOverrunning(task) && !hasLostReservation(task) {
+		moveAt = max(moveAt, max(deferredAt, getReservationEnd(task))+overrunMoveDelay)
+	} else if getGracePeriod(now, task) > 0 && !queued.isFull(platform.getBackplaneRate()) {
 		// Once it is suspended, the job can no longer save its state.
 		return transferTime, now
 	}

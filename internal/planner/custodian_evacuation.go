@@ -95,10 +95,14 @@ func (c *custodian) evacuate(now int64, cell *ledger.Cell) {
 			return
 		}
 		target, found := c.findEvacuationTarget(now, task)
+		var displaced []*ledgerpb.Task
+		if !found {
+			target, displaced, found = c.reclaimEvacuationTarget(now, task)
+		}
 		// A failing cell may die at any moment, so a job with nowhere to run is saved and deferred,
 		// unless that would save none of its work. Any other job continues in place, and delays the drain.
 		canMove := found || isFailing && estimateLostWork(now, task, interruptionMove) <= task.Spec.Power*handoffMargin
-		if canMove && c.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED) {
+		if canMove && c.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_CELL_EVACUATED, displaced...) {
 			isFull = c.measurePipeline(now, platform).isFull(platform.getBackplaneRate())
 		} else {
 			c.moveRetryTimes[task.Id] = now + moveRetryDelay
@@ -112,6 +116,18 @@ func (c *custodian) compareRescueOrder(a, b *ledgerpb.Task) int {
 		return ledger.ComputeTotalWork(task) / (1 + c.estimateMoveBytes(task))
 	}
 	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(getWorkPerByte(b), getWorkPerByte(a)))
+}
+
+// reclaimEvacuationTarget returns a placement in the load of overrunning jobs, and their next revisions.
+func (c *custodian) reclaimEvacuationTarget(now int64, task *ledgerpb.Task) (placement, []*ledgerpb.Task, bool) {
+	if _, isBlocked := c.planner.checkQuota(task, c.planner.getTenant(task.Tenant)); isBlocked {
+		return placement{}, nil, false
+	}
+	plan := c.planner.reclaimOverruns(now, task, Never)
+	if plan == nil {
+		return placement{}, nil, false
+	}
+	return placement{plan.cell.Cell, toSegments(plan.incoming)}, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED), true
 }
 
 // findEvacuationTarget returns a placement on another cell. It uses only free

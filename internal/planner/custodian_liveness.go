@@ -154,6 +154,7 @@ func (c *custodian) decideOrReject(now int64, task *ledgerpb.Task, reason umbrav
 // checkpoint. The work since then is neither billed nor counted against max_duration.
 func fenceInstance(now int64, task *ledgerpb.Task) {
 	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
+	trimOverrun(task, task.WorkDone)
 	task.Epoch++
 	task.Move = nil
 }

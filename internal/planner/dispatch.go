@@ -80,6 +80,9 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell, tierWithinShare) || !p.fillCell(now, cell, tierOverShare) {
 		return false
 	}
+	if len(cell.slowedIDs) > 0 {
+		p.resumeOverruns(now, cell)
+	}
 	wastedEffort := p.getEffort() - effort - usefulEffort*int64(p.state.Sequence()-sequence)
 	cell.nextFillAt = now + min(wastedEffort*p.effortRate.perMillisecond/busyEffortRate, maxFillDelay)
 	return true
@@ -127,7 +130,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 	changeCount := 0
 	var slowed []*ledgerpb.Task
 	for _, id := range cell.slowedIDs {
-		if task := p.state.Task(id); task.Move == nil && computeRemainingWork(now, task) > 0 {
+		if task := p.state.Task(id); task.Move == nil && computeRemainingWork(now, task) > 0 && !ledger.IsOverrunning(task) {
 			slowed = append(slowed, task)
 		}
 	}

@@ -9,6 +9,8 @@ package planner
 import (
 	"fmt"
 
+	"github.com/tidwall/btree"
+
 	"github.com/kobalt-orbital/umbra/internal/arena"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -33,7 +35,9 @@ type Planner struct {
 	backlog      backlog
 	margins      margins
 	relocations  relocations
-	scratch      scratch
+	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
+	overrunCounts btree.Map[string, int]
+	scratch       scratch
 	// draftScratch has the buffers of each concurrent draft.
 	draftScratch *[maxLimitUpdates]scratch
 	executor     Executor
@@ -121,6 +125,8 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	}
 	p.fleet.replaceTask(old, task)
 	p.margins.replaceTask(old, task)
+	p.countOverrun(old, -1)
+	p.countOverrun(task, 1)
 	owner := p.replaceTenantUsage(old, task)
 	if old != nil && needsWaiter(old) {
 		p.removeWaiter(old)

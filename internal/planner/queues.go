@@ -145,7 +145,7 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
 		return tierOverQuota
 	}
-	if !ledger.IsStarted(task) && p.classify(task, owner) == classOverShare {
+	if !ledger.IsStarted(task) && p.classify(task, owner) <= classOverShare {
 		return tierOverShare
 	}
 	return tierWithinShare

@@ -13,11 +13,6 @@ import (
 
 // Times, in milliseconds.
 const (
-	// minExtension is the least run time that an overrunning job gains at once. A
-	// job that has run longer gains half of its run time.
-	minExtension = 5_000
-	// overrunGrace is added to max_duration, for the start-up of a program that then needs all of it.
-	overrunGrace = 1_000
 	// exitTimeout is how long after the deadline a connected cell may still report
 	// an exit. It allows for replicating a large result.
 	exitTimeout = 10 * 60_000
@@ -39,7 +34,7 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		if task.WorkTime < getReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*profilePadding {
 			return emptyResult
 		}
-		task.Failure = fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
+		task.Failure = ledger.DescribeTimeout(task.Spec)
 		finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		return p.commitResult(p.newTransaction(now, task), emptyResult)
 	}
@@ -51,19 +46,6 @@ func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.Pr
 		p.continueTask(now, task, forceNone)
 	}
 	return p.commitResult(p.newTransaction(now, task), emptyResult)
-}
-
-// extendWork grants task, a new record that has done all its work without
-// exiting, more. It reports whether max_duration and the deadline allow any.
-func extendWork(now int64, task *ledgerpb.Task) bool {
-	spec := task.Spec
-	runTime := task.WorkDone / spec.Power
-	extension := min(max(minExtension, runTime/2), spec.MaxDuration+overrunGrace-runTime, spec.Deadline-now-profilePadding)
-	if extension <= 0 {
-		return false
-	}
-	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
-	return true
 }
 
 // recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
@@ -108,6 +90,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 // canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.
 func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}
+	trimOverrun(restarted, restarted.WorkDone)
 	return task.FailedAttempts < task.Spec.MaxAttempts && now < computeExpiry(restarted)
 }
 

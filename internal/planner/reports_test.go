@@ -3,6 +3,7 @@ package planner
 import (
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -57,7 +58,7 @@ func TestOverrunIsExtendedUpToMaxDuration(t *testing.T) {
 		}
 	}
 	s.expectStatus("a", pb.Status_STATUS_FAILED)
-	expectEqual(t, "run time", s.now-began, 30*second+overrunGrace+profilePadding)
+	expectEqual(t, "run time", s.now-began, 30*second+ledger.OverrunGrace+profilePadding)
 }
 
 func TestLateExitIsCreditedAtItsOwnTime(t *testing.T) {

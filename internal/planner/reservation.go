@@ -87,6 +87,9 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) out
 	if search.run(preferredCells); search.best != nil {
 		return search.reserveBest()
 	}
+	if plan := p.reclaimOverruns(now, task, search.demand.Start); plan != nil {
+		return outlook{isReserved: true, displaced: plan.admit(task)}
+	}
 	rank := p.classify(task, owner)
 	bookingTime := p.computeBookingTime(task, rank)
 	hasPrecedence := rank == classCritical || p.isCrowdedOut(owner)
@@ -131,6 +134,9 @@ func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isU
 			return plan
 		}
 		return nil
+	}
+	if plan := p.reclaimOverruns(s.now, task, Never); plan != nil {
+		return plan
 	}
 	isInterrupted := task.StartedAt != 0
 	if !hasPrecedence && (!isUrgent || !isInterrupted && getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-displacingSizeClasses) {

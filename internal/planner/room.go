@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // maxRoomRounds bounds how often makeRoom fits a task again around the holders that could not yield.
@@ -22,7 +23,7 @@ const maxPostponedVersion = 16
 type force int
 
 const (
-	// forceNone only takes free load.
+	// forceNone takes only free load, and in a draft that of overrunning jobs.
 	forceNone force = iota
 	// forcePostpone changes the profiles of started tasks that still finish in time.
 	forcePostpone
@@ -62,6 +63,9 @@ func (p *Planner) findRoom(now int64, task *ledgerpb.Task, earliestStart int64, 
 
 // makeRoom adds the task, which has the class rank, to the draft from earliestStart on, if others can yield to it.
 func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class, limit force) bool {
+	if rank == classOverrun {
+		return false
+	}
 	fixed := &c.planner.scratch.budget
 	demand := c.planner.newCellDemand(c.now, task, c.cell)
 	demand.Start = max(demand.Start, earliestStart)
@@ -79,6 +83,7 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 			fixed.RemoveProfile(holder.profile)
 		}
 	}
+	c.reserveGracePeriods(fixed, &demand)
 	for range maxRoomRounds {
 		var found bool
 		if c.incoming, found = fixed.Fit(&demand, c.incoming); !found {
@@ -86,19 +91,20 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 		}
 		c.budget.AddProfile(c.incoming)
 		if c.resolveOvercommit() {
-			return c.droppedPeerWork <= ledger.EstimateWorkDone(task, c.now)
+			return c.droppedPeerWork <= c.estimateRescuedWork(task)
 		}
 		// The holders that could not yield stay as they are in the next round.
 		for index := range c.holders {
 			if holder := &c.holders[index]; holder.canYield && c.isInOvercommit(holder) {
 				holder.canYield = false
+				fixed.RemoveProfile(truncateProfile(holder.original, holder.graceEnd))
 				fixed.AddProfile(holder.original)
 			}
 		}
 		for index := range c.holders {
 			if holder := &c.holders[index]; holder.isChanged {
 				c.setProfile(holder, holder.original)
-				holder.isChanged = false
+				holder.isChanged, holder.isDropped = false, false
 			}
 		}
 		c.budget.RemoveProfile(c.incoming)
@@ -106,10 +112,43 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 	return false
 }
 
+// reserveGracePeriods adds to fixed the grace period of each running holder that may lose
+// its profile. It adds none if demand would then not fit, so a grace period delays a task but never excludes it.
+func (c *cellPlan) reserveGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand) {
+	for index := range c.holders {
+		if h := &c.holders[index]; h.isRunning && h.canLose && getGracePeriod(c.now, h.task) > 0 {
+			h.graceEnd = c.now + getGracePeriod(c.now, h.task)
+			c.graceEnd = max(c.graceEnd, h.graceEnd)
+			fixed.AddProfile(truncateProfile(h.original, h.graceEnd))
+		}
+	}
+	if c.graceEnd == 0 {
+		return
+	}
+	if _, found := fixed.Fit(demand, nil); found {
+		return
+	}
+	for index := range c.holders {
+		h := &c.holders[index]
+		fixed.RemoveProfile(truncateProfile(h.original, h.graceEnd))
+		h.graceEnd = 0
+	}
+	c.graceEnd = 0
+}
+
+// estimateRescuedWork returns the work that the task keeps by getting room on the draft's cell.
+func (c *cellPlan) estimateRescuedWork(task *ledgerpb.Task) int64 {
+	work := ledger.EstimateWorkDone(task, c.now)
+	if ledger.IsStarted(task) && task.Cell != c.cell.name {
+		work -= estimateLostWork(c.now, task, interruptionMove)
+	}
+	return work
+}
+
 // classifyHolders decides what each holder gives up for the task, which needs room from start on.
 func (c *cellPlan) classifyHolders(task *ledgerpb.Task, start int64, limit force) {
 	if isRecentlyPreempted(c.now, task) {
-		limit = forcePostpone
+		limit = min(limit, forcePostpone)
 	}
 	p, applicant := c.planner, c.planner.getTenant(task.Tenant)
 	canRelocate := limit >= forceRelocate && task.Spec.Power-c.budget.At(start).Free().Power <= p.computeRelocatablePower(c.now, task)
@@ -138,6 +177,9 @@ func (h *holder) setPermissions(now int64, task *ledgerpb.Task, rank class, limi
 	canEvict, isPeerOrLower := limit == forceEvict, h.rank <= rank || h.rank == classStandard && rank == classBatch
 	switch {
 	case h.task.Move != nil:
+	case h.rank == classOverrun:
+		h.canLose, h.canYield = true, true
+	case limit == forceNone:
 	case h.isRunning:
 		isOutranked := h.rank < rank && (rank == classCritical || h.rank == classOverShare)
 		hasRunLess := ledger.EstimateWorkDone(h.task, now)/h.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power

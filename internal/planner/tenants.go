@@ -35,7 +35,9 @@ const (
 type class int
 
 const (
-	classOverShare class = iota
+	// classOverrun is for a job that has used up its run time. It yields to every task, and displaces none.
+	classOverrun class = iota
+	classOverShare
 	classBatch
 	classStandard
 	classCritical
@@ -219,6 +221,9 @@ func (p *Planner) classify(task *ledgerpb.Task, owner *tenant) class {
 
 // classifyAgainst is classify when the tenant applicant asks for room.
 func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant) class {
+	if ledger.IsOverrunning(task) {
+		return classOverrun
+	}
 	ownPower := getOwnPower(task)
 	isWithin := func(power, limit int64) bool { return power == ownPower || power-ownPower < limit }
 	priority := task.Spec.Priority

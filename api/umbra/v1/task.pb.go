@@ -236,6 +236,7 @@ const (
 	ReasonCode_REASON_CODE_REBALANCED             ReasonCode = 21
 	ReasonCode_REASON_CODE_ADMISSION_PAUSED       ReasonCode = 22
 	ReasonCode_REASON_CODE_LEDGER_RESTORED        ReasonCode = 23
+	ReasonCode_REASON_CODE_CELL_UNREACHABLE       ReasonCode = 24
 )
 
 // Enum value maps for ReasonCode.
@@ -265,6 +266,7 @@ var (
 		21: "REASON_CODE_REBALANCED",
 		22: "REASON_CODE_ADMISSION_PAUSED",
 		23: "REASON_CODE_LEDGER_RESTORED",
+		24: "REASON_CODE_CELL_UNREACHABLE",
 	}
 	ReasonCode_value = map[string]int32{
 		"REASON_CODE_UNSPECIFIED":            0,
@@ -291,6 +293,7 @@ var (
 		"REASON_CODE_REBALANCED":             21,
 		"REASON_CODE_ADMISSION_PAUSED":       22,
 		"REASON_CODE_LEDGER_RESTORED":        23,
+		"REASON_CODE_CELL_UNREACHABLE":       24,
 	}
 )
 
@@ -521,7 +524,8 @@ type TaskSpec struct {
 	OutputPaths []string `protobuf:"bytes,14,rep,name=output_paths,json=outputPaths,proto3" json:"output_paths,omitempty"`
 	// Default: 1 GiB for exec, and otherwise 0.
 	MemoryBytes int64 `protobuf:"varint,15,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	// Run time at power_watts up to which an overrunning job is extended.
+	// Hard limit on the run time at power_watts. Without it, a job that exceeds
+	// duration continues until its deadline on capacity that no other task needs.
 	MaxDuration *durationpb.Duration `protobuf:"bytes,16,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
 	// Number of non-zero exits after which the task fails. Default: 1.
 	MaxAttempts      int32 `protobuf:"varint,17,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
@@ -1960,7 +1964,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\xbd\x06\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*\xdf\x06\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -1987,7 +1991,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	" REASON_CODE_RESERVATION_EXTENDED\x10\x14\x12\x1a\n" +
 	"\x16REASON_CODE_REBALANCED\x10\x15\x12 \n" +
 	"\x1cREASON_CODE_ADMISSION_PAUSED\x10\x16\x12\x1f\n" +
-	"\x1bREASON_CODE_LEDGER_RESTORED\x10\x17*\xce\x01\n" +
+	"\x1bREASON_CODE_LEDGER_RESTORED\x10\x17\x12 \n" +
+	"\x1cREASON_CODE_CELL_UNREACHABLE\x10\x18*\xce\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRESOURCE_POWER\x10\x01\x12\x11\n" +

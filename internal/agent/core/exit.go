@@ -1,9 +1,7 @@
 package core
 
 import (
-	"fmt"
 	"strings"
-	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -61,12 +59,9 @@ func (c *Cell) endCompletedWork(j *job) {
 		c.exitInstance(j, &ledgerpb.ExitReport{})
 		return
 	}
-	isAtLimit := j.workDone >= spec.Power*spec.MaxDuration || ledgerTime+progressInterval >= spec.Deadline
+	isAtLimit := !spec.MayOverrun && j.workDone >= spec.Power*spec.MaxDuration || ledgerTime+progressInterval >= spec.Deadline
 	if isAtLimit && !j.isPausedForMove() && ledger.SumWork(j.task.Reservation, ledgerTime, Never) == 0 {
-		c.exitInstance(j, &ledgerpb.ExitReport{
-			ExitCode: agentExitCode,
-			Failure:  fmt.Sprintf("job did not exit within max_duration=%v and its deadline", time.Duration(spec.MaxDuration)*time.Millisecond),
-		})
+		c.exitInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: ledger.DescribeTimeout(spec)})
 	}
 }
 

@@ -368,6 +368,9 @@ type Spec struct {
 	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
 	// Positive exactly if stop_signal is set.
 	StopGracePeriod int64 `protobuf:"varint,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
+	// The program has no max_duration of its own, and may continue until its deadline on
+	// capacity that no other task needs. max_duration then equals duration, which 0.1.0 enforces.
+	MayOverrun bool `protobuf:"varint,40,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
 	// If set, it holds the values of exec.env, which has placeholders in their stead.
 	SealedEnv     *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -563,6 +566,13 @@ func (x *Spec) GetStopGracePeriod() int64 {
 		return x.StopGracePeriod
 	}
 	return 0
+}
+
+func (x *Spec) GetMayOverrun() bool {
+	if x != nil {
+		return x.MayOverrun
+	}
+	return false
 }
 
 func (x *Spec) GetSealedEnv() *Ciphertext {
@@ -790,7 +800,8 @@ type Task struct {
 	FinishedAt         int64       `protobuf:"varint,22,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
 	ExitCode           *int32      `protobuf:"varint,23,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
 	Failure            string      `protobuf:"bytes,24,opt,name=failure,proto3" json:"failure,omitempty"`
-	// Work that fenced or failed instances did after their last checkpoint.
+	// Work that failed attempts did after their last checkpoint, which is billed with
+	// work_done. 0.1.0 also added the work of fenced instances.
 	DiscardedWork    int64  `protobuf:"varint,25,opt,name=discarded_work,json=discardedWork,proto3" json:"discarded_work,omitempty"`
 	TransferredBytes int64  `protobuf:"varint,26,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	OwnerShard       uint32 `protobuf:"varint,27,opt,name=owner_shard,json=ownerShard,proto3" json:"owner_shard,omitempty"`
@@ -1124,8 +1135,10 @@ type Decision struct {
 	SuggestedPower    int64                  `protobuf:"varint,12,opt,name=suggested_power,json=suggestedPower,proto3" json:"suggested_power,omitempty"`
 	SuggestedDeadline int64                  `protobuf:"varint,13,opt,name=suggested_deadline,json=suggestedDeadline,proto3" json:"suggested_deadline,omitempty"`
 	Cell              string                 `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With REASON_CODE_CELL_UNREACHABLE, the cell's platform if all of its cells are silent.
+	SilentPlatform string `protobuf:"bytes,15,opt,name=silent_platform,json=silentPlatform,proto3" json:"silent_platform,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -1252,6 +1265,13 @@ func (x *Decision) GetSuggestedDeadline() int64 {
 func (x *Decision) GetCell() string {
 	if x != nil {
 		return x.Cell
+	}
+	return ""
+}
+
+func (x *Decision) GetSilentPlatform() string {
+	if x != nil {
+		return x.SilentPlatform
 	}
 	return ""
 }
@@ -2831,7 +2851,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
-	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\xd6\a\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\xf7\a\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -2858,7 +2878,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
 	"\vstop_signal\x18\x16 \x01(\tR\n" +
 	"stopSignal\x12*\n" +
-	"\x11stop_grace_period\x18\x17 \x01(\x03R\x0fstopGracePeriod\x127\n" +
+	"\x11stop_grace_period\x18\x17 \x01(\x03R\x0fstopGracePeriod\x12\x1f\n" +
+	"\vmay_overrun\x18( \x01(\bR\n" +
+	"mayOverrun\x127\n" +
 	"\n" +
 	"sealed_env\x182 \x01(\v2\x18.umbra.ledger.CiphertextR\tsealedEnv\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -2925,7 +2947,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"not_before\x18\x02 \x01(\x03R\tnotBefore\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
-	"avoidUntil\"\x99\x04\n" +
+	"avoidUntil\"\xc2\x04\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -2943,7 +2965,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\achanges\x18\v \x03(\v2\x1c.umbra.ledger.DecisionChangeR\achanges\x12'\n" +
 	"\x0fsuggested_power\x18\f \x01(\x03R\x0esuggestedPower\x12-\n" +
 	"\x12suggested_deadline\x18\r \x01(\x03R\x11suggestedDeadline\x12\x12\n" +
-	"\x04cell\x18\x0e \x01(\tR\x04cell\"r\n" +
+	"\x04cell\x18\x0e \x01(\tR\x04cell\x12'\n" +
+	"\x0fsilent_platform\x18\x0f \x01(\tR\x0esilentPlatform\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +

@@ -1,0 +1,131 @@
+package planner
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Times, in milliseconds.
+const (
+	// minExtension is the least run time that a job asks for when it has done its
+	// work without exiting. A job that has run longer asks for half of its run time.
+	minExtension = 5_000
+	// minOverrunStep is the least run time that an overrunning job accepts. It is all the work
+	// that the job has while it waits, so it is rejected only shortly before its deadline.
+	minOverrunStep = 1_000
+	// overrunMoveDelay is how long an overrunning job waits on its cell before it looks for another.
+	overrunMoveDelay = 5_000
+)
+
+// computeExtension returns the run time that a job asks for after runTime, which its deadline may leave at 0 or less.
+func computeExtension(now int64, spec *ledgerpb.Spec, runTime int64) int64 {
+	return min(max(minExtension, runTime/2), spec.Deadline-now-profilePadding)
+}
+
+// extendWork grants task, a new record that has done all its work without
+// exiting, more. It reports whether max_duration and the deadline allow any.
+func extendWork(now int64, task *ledgerpb.Task) bool {
+	spec := task.Spec
+	runTime := task.WorkDone / spec.Power
+	limit := spec.MaxDuration + ledger.OverrunGrace - runTime
+	if ledger.IsOverrunning(task) {
+		limit = minOverrunStep
+	}
+	extension := min(computeExtension(now, spec, runTime), limit)
+	if extension <= 0 {
+		return false
+	}
+	task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
+	return true
+}
+
+// trimOverrun lowers the extra work of task, a new record, to minOverrunStep beyond workDone, if it may overrun.
+func trimOverrun(task *ledgerpb.Task, workDone int64) {
+	if spec := task.Spec; spec.MayOverrun {
+		task.ExtraWork = min(task.ExtraWork, max(spec.Power*ledger.OverrunGrace, workDone+spec.Power*(minOverrunStep-spec.Duration)))
+	}
+}
+
+// extendOverrun gives task, a new record of an overrunning job, the longest of several
+// extensions that the free load of its cell allows from now on. It reports whether any fits.
+func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
+	spec, cell, extraWork := task.Spec, p.fleet.cells.Get(task.Cell), task.ExtraWork
+	runTime := (ledger.ComputeTotalWork(task) - computeRemainingWork(now, task)) / spec.Power
+	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, minOverrunStep) {
+		task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
+		demand := p.newCellDemand(now, task, cell)
+		demand.LatestStart, demand.IsContinuous = demand.Start, true
+		// The last extension has ended as planned, so this one needs only the usual padding.
+		demand.Work = min(demand.Work, computeRemainingWork(now, task)+spec.Power*(profilePadding+p.margins.getExtraPadding(spec)))
+		if profile, found := p.fitProfile(now, task, cell, &demand); found {
+			replaceProfile(now, task, profile)
+			p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+			return true
+		}
+		if extension <= minOverrunStep {
+			break
+		}
+	}
+	task.ExtraWork = extraWork
+	trimOverrun(task, ledger.EstimateWorkDone(task, Never))
+	return false
+}
+
+// mustAwaitFill reports whether an overrunning job lets its reservation end, so
+// that the waiters of its cell are offered the load first. See resumeOverruns.
+func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
+	waiterCount := p.fleet.all.queues.counts[tierWithinShare] + p.fleet.cells.Get(task.Cell).platform.queues.counts[tierWithinShare]
+	return waiterCount > 0 && !task.Spec.ForbidSuspension
+}
+
+// resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over.
+func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
+	for _, id := range slices.Clone(cell.slowedIDs) {
+		old := p.state.Task(id)
+		if !ledger.IsOverrunning(old) || old.Move != nil || getReservationEnd(old) > now {
+			continue
+		}
+		task := copyTask(old)
+		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); !isBlocked && p.extendOverrun(now, task) {
+			_ = p.commit(p.newTransaction(now, task))
+		}
+	}
+}
+
+// countOverrun adds task, which may be nil, to overrunCounts, multiplied by sign.
+func (p *Planner) countOverrun(task *ledgerpb.Task, sign int) {
+	if !ledger.IsStarted(task) || !ledger.IsOverrunning(task) || len(task.Reservation) == 0 {
+		return
+	}
+	if count, _ := p.overrunCounts.Get(task.Cell); count+sign == 0 {
+		p.overrunCounts.Delete(task.Cell)
+	} else {
+		p.overrunCounts.Set(task.Cell, count+sign)
+	}
+}
+
+// reclaimOverruns returns a draft that starts the task by latestStart on another cell
+// than its own, in the load that is free or that overrunning jobs hold, or nil.
+func (p *Planner) reclaimOverruns(now int64, task *ledgerpb.Task, latestStart int64) *cellPlan {
+	cellCount, remainingAttempts := p.overrunCounts.Len(), roomProbeCount
+	for offset := 0; offset < min(cellCount, maxRoomEffort) && remainingAttempts > 0; offset++ {
+		// Each attempt begins at another cell.
+		name, _, _ := p.overrunCounts.GetAt(int((task.Id + uint64(now) + uint64(offset)) % uint64(cellCount)))
+		cell := p.fleet.cells.Get(name)
+		if name == task.Cell || len(task.Spec.Platforms) > 0 && !slices.Contains(task.Spec.Platforms, cell.Record.Platform) {
+			continue
+		}
+		remainingAttempts--
+		if _, isBlocked := p.checkHost(task, cell); isBlocked {
+			continue
+		}
+		plan := p.newCellPlan(now, cell)
+		if plan.makeRoom(task, now, p.classify(task, p.getTenant(task.Tenant)), forceNone) && plan.incoming[0].Start <= max(latestStart, plan.graceEnd) {
+			return plan
+		}
+	}
+	return nil
+}
