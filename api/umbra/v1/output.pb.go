@@ -71,11 +71,14 @@ func (LogStream) EnumDescriptor() ([]byte, []int) {
 }
 
 type ListOutputsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Tenant    string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// List the regular files of the last checkpoint of a failed or rejected task instead.
+	// A byte of a name that is not UTF-8 appears as %XX.
+	CheckpointState bool `protobuf:"varint,3,opt,name=checkpoint_state,json=checkpointState,proto3" json:"checkpoint_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListOutputsRequest) Reset() {
@@ -120,6 +123,13 @@ func (x *ListOutputsRequest) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *ListOutputsRequest) GetCheckpointState() bool {
+	if x != nil {
+		return x.CheckpointState
+	}
+	return false
 }
 
 type ListOutputsResponse struct {
@@ -227,8 +237,10 @@ type ReadOutputsRequest struct {
 	Ranges []*OutputRange `protobuf:"bytes,3,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// End each range with a response that has the output's sha256.
 	IncludeSha256 bool `protobuf:"varint,4,opt,name=include_sha256,json=includeSha256,proto3" json:"include_sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in ListOutputsRequest.
+	CheckpointState bool `protobuf:"varint,5,opt,name=checkpoint_state,json=checkpointState,proto3" json:"checkpoint_state,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadOutputsRequest) Reset() {
@@ -285,6 +297,13 @@ func (x *ReadOutputsRequest) GetRanges() []*OutputRange {
 func (x *ReadOutputsRequest) GetIncludeSha256() bool {
 	if x != nil {
 		return x.IncludeSha256
+	}
+	return false
+}
+
+func (x *ReadOutputsRequest) GetCheckpointState() bool {
+	if x != nil {
+		return x.CheckpointState
 	}
 	return false
 }
@@ -552,7 +571,9 @@ type ReadLogsResponse struct {
 	// The position after data.
 	End *LogPosition `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// Bytes just before data that are no longer kept.
-	DroppedBytes  int64 `protobuf:"varint,4,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"`
+	DroppedBytes int64 `protobuf:"varint,4,opt,name=dropped_bytes,json=droppedBytes,proto3" json:"dropped_bytes,omitempty"`
+	// Says which logs cannot be read at this point, and why. A response that has it has no data.
+	Loss          string `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,28 +636,37 @@ func (x *ReadLogsResponse) GetDroppedBytes() int64 {
 	return 0
 }
 
+func (x *ReadLogsResponse) GetLoss() string {
+	if x != nil {
+		return x.Loss
+	}
+	return ""
+}
+
 var File_umbra_v1_output_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_output_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/output.proto\x12\bumbra.v1\"K\n" +
+	"\x15umbra/v1/output.proto\x12\bumbra.v1\"v\n" +
 	"\x12ListOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"E\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12)\n" +
+	"\x10checkpoint_state\x18\x03 \x01(\bR\x0fcheckpointState\"E\n" +
 	"\x13ListOutputsResponse\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.umbra.v1.OutputFileR\aoutputs\"?\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xa1\x01\n" +
+	"size_bytes\x18\x02 \x01(\x03R\tsizeBytes\"\xcc\x01\n" +
 	"\x12ReadOutputsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12-\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x15.umbra.v1.OutputRangeR\x06ranges\x12%\n" +
-	"\x0einclude_sha256\x18\x04 \x01(\bR\rincludeSha256\"9\n" +
+	"\x0einclude_sha256\x18\x04 \x01(\bR\rincludeSha256\x12)\n" +
+	"\x10checkpoint_state\x18\x05 \x01(\bR\x0fcheckpointState\"9\n" +
 	"\vOutputRange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\"m\n" +
@@ -654,12 +684,13 @@ const file_umbra_v1_output_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06follow\x18\x03 \x01(\bR\x06follow\x12>\n" +
 	"\x0fstdout_position\x18\x04 \x01(\v2\x15.umbra.v1.LogPositionR\x0estdoutPosition\x12>\n" +
-	"\x0fstderr_position\x18\x05 \x01(\v2\x15.umbra.v1.LogPositionR\x0estderrPosition\"\xa1\x01\n" +
+	"\x0fstderr_position\x18\x05 \x01(\v2\x15.umbra.v1.LogPositionR\x0estderrPosition\"\xb5\x01\n" +
 	"\x10ReadLogsResponse\x12+\n" +
 	"\x06stream\x18\x01 \x01(\x0e2\x13.umbra.v1.LogStreamR\x06stream\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12'\n" +
 	"\x03end\x18\x03 \x01(\v2\x15.umbra.v1.LogPositionR\x03end\x12#\n" +
-	"\rdropped_bytes\x18\x04 \x01(\x03R\fdroppedBytes*U\n" +
+	"\rdropped_bytes\x18\x04 \x01(\x03R\fdroppedBytes\x12\x12\n" +
+	"\x04loss\x18\x05 \x01(\tR\x04loss*U\n" +
 	"\tLogStream\x12\x1a\n" +
 	"\x16LOG_STREAM_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11LOG_STREAM_STDOUT\x10\x01\x12\x15\n" +

@@ -1435,9 +1435,15 @@ type Checkpoint struct {
 	// The outputs that this checkpoint adds to those of its predecessor, or the last 64 of them.
 	NewOutputs []*v1.Output `protobuf:"bytes,5,rep,name=new_outputs,json=newOutputs,proto3" json:"new_outputs,omitempty"`
 	// The cells with a verified copy at the time of the acknowledgement.
-	Holders       []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holders []string `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The epoch of the instance that first captured this state tree; 0 means content.epoch.
+	StateEpoch uint64 `protobuf:"varint,7,opt,name=state_epoch,json=stateEpoch,proto3" json:"state_epoch,omitempty"`
+	// The attempts that resumed from this state tree and failed without replacing it.
+	FailedResumeCount uint32 `protobuf:"varint,8,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
+	// The job starts in an empty state directory, and work_done is 0. Its result tree is still restored.
+	IsStateAbandoned bool `protobuf:"varint,9,opt,name=is_state_abandoned,json=isStateAbandoned,proto3" json:"is_state_abandoned,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1510,6 +1516,27 @@ func (x *Checkpoint) GetHolders() []string {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *Checkpoint) GetStateEpoch() uint64 {
+	if x != nil {
+		return x.StateEpoch
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetFailedResumeCount() uint32 {
+	if x != nil {
+		return x.FailedResumeCount
+	}
+	return 0
+}
+
+func (x *Checkpoint) GetIsStateAbandoned() bool {
+	if x != nil {
+		return x.IsStateAbandoned
+	}
+	return false
 }
 
 // Move is a handoff in progress from Task.cell.
@@ -1655,8 +1682,12 @@ type Object struct {
 	Deleted bool `protobuf:"varint,11,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// A submission that has pinned the artifact may be decided until this time.
 	SubmissionDeadline int64 `protobuf:"varint,50,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The instances that ended without a final checkpoint or result, in order of epoch.
+	UnsavedLogs []*UnsavedLogs `protobuf:"bytes,51,rep,name=unsaved_logs,json=unsavedLogs,proto3" json:"unsaved_logs,omitempty"`
+	// The task has ended without success, and its last state is kept for download.
+	KeepsState    bool `protobuf:"varint,52,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -1773,6 +1804,83 @@ func (x *Object) GetSubmissionDeadline() int64 {
 	return 0
 }
 
+func (x *Object) GetUnsavedLogs() []*UnsavedLogs {
+	if x != nil {
+		return x.UnsavedLogs
+	}
+	return nil
+}
+
+func (x *Object) GetKeepsState() bool {
+	if x != nil {
+		return x.KeepsState
+	}
+	return false
+}
+
+// UnsavedLogs names the only cell with the logs that an instance wrote after its last
+// checkpoint. The cell keeps them for as long as the object names it, as a replica or not.
+type UnsavedLogs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Cell  string                 `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The cell's incarnation while the instance ran.
+	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnsavedLogs) Reset() {
+	*x = UnsavedLogs{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnsavedLogs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnsavedLogs) ProtoMessage() {}
+
+func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
+func (*UnsavedLogs) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UnsavedLogs) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *UnsavedLogs) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *UnsavedLogs) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Replica designates a cell as a holder of an object.
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1794,7 +1902,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1914,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1927,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Replica) GetCell() string {
@@ -1896,7 +2004,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2016,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2029,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cell) GetName() string {
@@ -2035,7 +2143,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2155,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2168,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2095,7 +2203,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2215,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2228,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2158,7 +2266,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2278,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2291,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Agent) GetAddress() string {
@@ -2265,7 +2373,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2385,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2398,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -2424,7 +2532,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2544,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2557,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -2501,7 +2609,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2621,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2634,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -2618,7 +2726,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2738,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2751,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Quota) GetTenant() string {
@@ -2716,7 +2824,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2728,7 +2836,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2741,7 +2849,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Setting) GetKey() string {
@@ -2779,7 +2887,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2899,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2912,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -2980,7 +3088,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"stateBytes\x12\x1f\n" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
-	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\"\xed\x01\n" +
+	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\"\xec\x02\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -2989,7 +3097,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\foutput_count\x18\x04 \x01(\x04R\voutputCount\x121\n" +
 	"\vnew_outputs\x18\x05 \x03(\v2\x10.umbra.v1.OutputR\n" +
 	"newOutputs\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\tR\aholders\"\xbf\x02\n" +
+	"\aholders\x18\x06 \x03(\tR\aholders\x12\x1f\n" +
+	"\vstate_epoch\x18\a \x01(\x04R\n" +
+	"stateEpoch\x12.\n" +
+	"\x13failed_resume_count\x18\b \x01(\rR\x11failedResumeCount\x12,\n" +
+	"\x12is_state_abandoned\x18\t \x01(\bR\x10isStateAbandoned\"\xbf\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -3001,7 +3113,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
-	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\x93\x03\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xf2\x03\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -3017,7 +3129,14 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"created_at\x18\n" +
 	" \x01(\x03R\tcreatedAt\x12\x18\n" +
 	"\adeleted\x18\v \x01(\bR\adeleted\x12/\n" +
-	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\"\xa9\x01\n" +
+	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\x12<\n" +
+	"\funsaved_logs\x183 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\x12\x1f\n" +
+	"\vkeeps_state\x184 \x01(\bR\n" +
+	"keepsState\"Y\n" +
+	"\vUnsavedLogs\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -3156,7 +3275,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Status)(0),            // 0: umbra.ledger.Status
 	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
@@ -3174,40 +3293,41 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Checkpoint)(nil),     // 13: umbra.ledger.Checkpoint
 	(*Move)(nil),           // 14: umbra.ledger.Move
 	(*Object)(nil),         // 15: umbra.ledger.Object
-	(*Replica)(nil),        // 16: umbra.ledger.Replica
-	(*Cell)(nil),           // 17: umbra.ledger.Cell
-	(*Quarantine)(nil),     // 18: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil), // 19: umbra.ledger.DuplicateAgent
-	(*Agent)(nil),          // 20: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 21: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 22: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 23: umbra.ledger.Policy
-	(*Quota)(nil),          // 24: umbra.ledger.Quota
-	(*Setting)(nil),        // 25: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 26: umbra.ledger.AuditRecord
-	nil,                    // 27: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 28: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 29: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0), // 30: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),        // 31: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 32: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 33: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 34: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 35: umbra.v1.Output
+	(*UnsavedLogs)(nil),    // 16: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),        // 17: umbra.ledger.Replica
+	(*Cell)(nil),           // 18: umbra.ledger.Cell
+	(*Quarantine)(nil),     // 19: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil), // 20: umbra.ledger.DuplicateAgent
+	(*Agent)(nil),          // 21: umbra.ledger.Agent
+	(*Telemetry)(nil),      // 22: umbra.ledger.Telemetry
+	(*LimitStep)(nil),      // 23: umbra.ledger.LimitStep
+	(*Policy)(nil),         // 24: umbra.ledger.Policy
+	(*Quota)(nil),          // 25: umbra.ledger.Quota
+	(*Setting)(nil),        // 26: umbra.ledger.Setting
+	(*AuditRecord)(nil),    // 27: umbra.ledger.AuditRecord
+	nil,                    // 28: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),       // 29: umbra.v1.Priority
+	(*v1.ExecJob)(nil),     // 30: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0), // 31: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),        // 32: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 33: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 34: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 35: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 36: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	8,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	17, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	18, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
 	15, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	24, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	25, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	23, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	26, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	28, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	27, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	25, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	26, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	24, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	27, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	29, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	28, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	6,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	29, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	30, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	30, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	31, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	5,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	4,  // 13: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	0,  // 14: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
@@ -3216,32 +3336,33 @@ var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	13, // 17: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
 	14, // 18: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
 	9,  // 19: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	31, // 20: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	32, // 21: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	33, // 22: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	32, // 20: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	33, // 21: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	34, // 22: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
 	11, // 23: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	34, // 24: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	35, // 24: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
 	12, // 25: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	35, // 26: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	36, // 26: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
 	7,  // 27: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	32, // 28: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	33, // 28: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
 	12, // 29: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	16, // 30: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	20, // 31: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 32: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	21, // 33: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	22, // 34: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 35: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	18, // 36: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	19, // 37: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	20, // 38: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	24, // 39: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	24, // 40: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 30: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	16, // 31: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	21, // 32: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 33: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	22, // 34: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	23, // 35: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 36: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	19, // 37: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	20, // 38: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	21, // 39: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	25, // 40: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	25, // 41: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -3256,7 +3377,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
