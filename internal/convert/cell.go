@@ -185,23 +185,5 @@ func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publ
 		Degraded:                cell.Degraded,
 		InEclipse:               cell.InEclipse,
 	}
-	publication := &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry}
-	c.CheckCount("forecast", len(cell.Forecast), maxForecastSteps)
-	for index, step := range cell.Forecast {
-		c.requireField("forecast.start", step.Start != nil)
-		converted := &ledgerpb.LimitStep{
-			Start: c.ConvertTimestamp("forecast.start", step.Start),
-			Power: c.ConvertWatts("forecast.power_limit_watts", step.PowerLimitWatts, MaxCellWatts),
-			Heat:  c.ConvertWatts("forecast.heat_limit_watts", step.HeatLimitWatts, MaxCellWatts),
-		}
-		if last := len(publication.Forecast) - 1; last >= 0 && converted.Start <= publication.Forecast[last].Start {
-			if step.Start.AsTime().Before(cell.Forecast[index-1].Start.AsTime()) {
-				c.Fail("forecast", "is not in ascending order of start at index %d", index)
-			}
-			// Of the steps within one millisecond, the last one holds.
-			publication.Forecast = publication.Forecast[:last]
-		}
-		publication.Forecast = append(publication.Forecast, converted)
-	}
-	return publication
+	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry, Forecast: c.convertForecast(telemetry, cell.Forecast)}
 }

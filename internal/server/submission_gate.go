@@ -34,6 +34,8 @@ const (
 type submissionGate struct {
 	mutex     sync.Mutex
 	heldCount int
+	// peakCount is the highest heldCount so far.
+	peakCount int
 	byTenant  map[string]*gateShare
 }
 
@@ -143,4 +145,11 @@ func (g *submissionGate) hasRoom(share *gateShare) bool {
 func (g *submissionGate) addRequests(share *gateShare, requestCount int) {
 	share.heldCount += requestCount
 	g.heldCount += requestCount
+	g.peakCount = max(g.peakCount, g.heldCount)
+}
+
+func (g *submissionGate) getPeakCount() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.peakCount
 }
