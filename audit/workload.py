@@ -246,9 +246,7 @@ class Workload:
         self.probe_error("TaskService/SubmitTask", request | {"spec": spec | {field: value}}, "invalid_argument", field)
         self.choose_client().call_once(TENANTS[0], "TaskService/PlanTask", {"spec": spec})
         self.probe_error("TaskService/GetTask", {"requestId": request["requestId"]}, "not_found")
-        impossible: list[Json] = [{"deadline": format_time(-60)}]
-        if len(self.cells) == self.cell_count:  # A new cell's capacity is unknown until its first publication.
-            impossible.append({"powerWatts": 5000, "minPowerWatts": 5000})
+        impossible: list[Json] = [{"deadline": format_time(-60)}, {"powerWatts": 5000, "minPowerWatts": 5000}]
         request["spec"] = spec | {"earliestStart": None} | self.random.choice(impossible)
         task = self.choose_client().call_once(TENANTS[0], "TaskService/SubmitTask", request)["task"]
         self.record_probe("validation", request["requestId"], task["decision"]["outcome"], "OUTCOME_REJECTED")

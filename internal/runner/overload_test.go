@@ -3,7 +3,10 @@ package runner
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -31,6 +34,10 @@ const (
 	recoveryTimeout = 10 * time.Second
 	// The overload may raise a server's peak memory to three times the highest at full capacity, plus this.
 	extraOverloadBytes = 256 << 20
+	// maxSubmissionsInProgress is the capacity of a server's gate, and one batch beyond it for each tenant.
+	maxSubmissionsInProgress = 8192 + (floodTenantCount+1)*256
+	// minOverloadThroughput is the share of the capacity that must remain in the overload. It measures the host too, so only -faults.long requires it.
+	minOverloadThroughput = 0.3
 )
 
 // flood submits batches to every server in turn, and repeats what is refused without any backoff.
@@ -189,6 +196,9 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 	if decidedCount == 0 || decidedCount > offeredCount*9/10 {
 		t.Errorf("%d of %d requests were decided during the overload, expected some but not nearly all", decidedCount, offeredCount)
 	}
+	if share := float64(decidedCount) / overloadDuration.Seconds() / capacity; *longFlag && share < minOverloadThroughput {
+		t.Errorf("the overload left %.2f of the capacity, expected at least %.2f", share, minOverloadThroughput)
+	}
 
 	// The retries continue meanwhile. 50 ms is normal by the product's own target.
 	latency, maxLatency := measureLatency(t, cluster), max(3*normalLatency, 50*time.Millisecond)
@@ -203,6 +213,30 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 	if t.Logf("peak memory was %d MiB at capacity, and %d MiB in the overload", saturatedBytes>>20, peakBytes>>20); peakBytes == 0 || peakBytes > maxBytes {
 		t.Errorf("a server peaked at %d bytes, expected 1 to %d", peakBytes, maxBytes)
 	}
+	for _, endpoint := range cluster.Config.Endpoints {
+		peakCount := readGauge(t, cluster.Config, endpoint, "umbra_api_peak_submissions_in_progress")
+		t.Logf("%s worked on up to %.0f submissions at once", endpoint, peakCount)
+		if peakCount < floodBatchSize || peakCount > maxSubmissionsInProgress {
+			t.Errorf("%s worked on %.0f submissions at once, expected %d to %d", endpoint, peakCount, floodBatchSize, maxSubmissionsInProgress)
+		}
+	}
+}
+
+func readGauge(t *testing.T, config *client.Config, endpoint, name string) (value float64) {
+	tlsConfig, err := config.LoadTLS()
+	requireNoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, endpoint+"/metrics", nil)
+	requireNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+config.OperatorToken)
+	response, err := (&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
+	requireNoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	_, sample, _ := strings.Cut(string(metrics), "\n"+name+" ")
+	_, err = fmt.Sscan(sample, &value)
+	requireNoError(t, err)
+	return value
 }
 
 func readPeakServerBytes(cluster *clustertest.Cluster) (peakBytes int64) {
