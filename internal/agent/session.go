@@ -183,6 +183,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.mutex.Unlock()
 	sender.Go(func() { s.sendRequests(ctx, stream) })
 	var joiner agentpb.UpdateJoiner
+	var specs agentpb.SpecCache
 	for {
 		response, err := stream.Recv()
 		watchdog.Stop()
@@ -193,6 +194,11 @@ func (s *session) runStream(address string) (redirect string, err error) {
 			if shardCellCount := int(response.ShardCellCount); !s.isConnected || shardCellCount != s.reconnector.shardCellCount {
 				s.isConnected, s.reconnector.shardCellCount = true, shardCellCount
 				extension = s.reconnector.drawTimeoutExtension()
+			}
+			for _, update := range response.Updates {
+				if err := specs.Restore(update); err != nil {
+					return "", err
+				}
 			}
 			s.applyResponse(ctx, response, &joiner)
 		}
@@ -224,7 +230,7 @@ func (s *session) sendRequests(ctx context.Context, stream agentpb.AgentService_
 }
 
 func (s *session) takeRequest() *agentpb.SessionRequest {
-	request := &agentpb.SessionRequest{Shard: s.shard}
+	request := &agentpb.SessionRequest{Shard: s.shard, CachesSpecs: true}
 	s.mutex.Lock()
 	request.Reports = takeBatch(&s.reports, (*agentpb.NumberedReport).SizeVT, s.queued)
 	cells := takeBatch(&s.unregistered, nil, s.queued)

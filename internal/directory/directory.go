@@ -3,6 +3,7 @@
 package directory
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"fmt"
@@ -20,8 +21,8 @@ import (
 )
 
 const (
-	// FormatVersion is the version of the stored directory.
-	FormatVersion = 1
+	// FormatVersion is the version of the stored directory of an upgraded cluster.
+	FormatVersion = 2
 	// FileName is the file of a server's credentials directory that holds its copy.
 	FileName = "directory.json"
 	// MaxShards is the largest number of shards.
@@ -64,8 +65,8 @@ func (d Directory) Save(credentialsDirectory string) error {
 // Validate checks the references between the directory's parts.
 func (d Directory) Validate() error {
 	switch {
-	case d.FormatVersion != FormatVersion:
-		return fmt.Errorf("format_version is %d, expected %d", d.FormatVersion, FormatVersion)
+	case d.FormatVersion < releasedFormatVersion || d.FormatVersion > FormatVersion:
+		return fmt.Errorf("format_version is %d, expected 1 to %d", d.FormatVersion, FormatVersion)
 	case int(d.SigningAuthority) >= len(d.Authorities):
 		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
 	case len(d.Platforms) > maxPlatforms:
@@ -88,7 +89,7 @@ func (d Directory) Validate() error {
 			}
 		}
 	}
-	return d.validateSlots()
+	return cmp.Or(d.validateSealingKeys(), d.validateSlots())
 }
 
 // Edit returns a mutable copy at the next revision.

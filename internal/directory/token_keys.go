@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 
 	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/seal"
 )
 
 // SignToken returns the token that asserts claims, whose KeyGeneration it sets.
@@ -36,10 +37,14 @@ func (d Directory) FindTokenKey(generation uint32) ed25519.PublicKey {
 }
 
 // ReplaceTokenKey generates the next key in a directory that is being edited. The present one becomes RetiringTokenKey.
+// Whoever had it had the sealing key too, so new data gets a new one.
 func (d Directory) ReplaceTokenKey() {
 	d.FirstTokenKey, d.RetiringTokenKey = d.findFirstTokenKey(), d.DeriveTokenPublicKey()
 	d.TokenKeyGeneration++
 	rand.Read(d.TokenKeySeed)
+	if d.IsUpgraded() {
+		d.SealingKeys = append(d.SealingKeys, seal.GenerateKey())
+	}
 }
 
 // IsSameCluster reports whether other is a revision of the same cluster's directory.

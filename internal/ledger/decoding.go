@@ -59,7 +59,7 @@ func DecodeExcept(message interface{ UnmarshalVT([]byte) error }, encoded []byte
 }
 
 // DecodeTransaction decodes a transaction that is about to be applied, with few
-// allocations. It appends the unfinished tasks to liveTasks, for Compact.
+// allocations. It appends the unfinished tasks to liveTasks, for Compact. Call RestoreSpecs before Apply.
 func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*ledgerpb.Transaction, []EncodedTask, error) {
 	transaction := s.NewTransaction()
 	encodedTasks, err := DecodeExcept(transaction, encoded, transactionTasksField, make([][]byte, 0, 1))
@@ -69,7 +69,10 @@ func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*led
 		if err != nil {
 			return nil, nil, err
 		}
-		if transaction.Tasks = append(transaction.Tasks, task); !IsFinished(task) {
+		if !HasSpec(encodedTask) {
+			task.Spec = nil
+		}
+		if transaction.Tasks = append(transaction.Tasks, task); task.Spec != nil && !IsFinished(task) && isCompactable(task, encodedTask) {
 			liveTasks = append(liveTasks, EncodedTask{task.Id, task, copied})
 		}
 	}

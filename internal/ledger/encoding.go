@@ -45,8 +45,11 @@ func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, trans
 
 // Encode writes the transaction to buffer, whose length is its SizeVT, and sets Encoded.
 // It may run on any goroutine, while the state goes on changing.
-func (c *Change) Encode(buffer []byte) {
-	encodeTransaction(c.Transaction, buffer)
+func (c *Change) Encode(buffer []byte) { c.EncodeAs(c.Transaction, buffer) }
+
+// EncodeAs is Encode for the transaction or the result of OmitLargeSpecs.
+func (c *Change) EncodeAs(transaction *ledgerpb.Transaction, buffer []byte) {
+	encodeTransaction(transaction, buffer)
 	c.Encoded = buffer
 }
 
@@ -57,11 +60,11 @@ type EncodedTask struct {
 	encoded string
 }
 
-// AppendLiveTasks appends the unfinished tasks of c, which has Encoded, to tasks. It may run on any goroutine.
+// AppendLiveTasks appends the tasks of c, which has Encoded, that Compact should replace. It may run on any goroutine.
 func (c *Change) AppendLiveTasks(tasks []EncodedTask) []EncodedTask {
 	encodedTasks := c.ScanTasks()
 	for _, task := range c.Tasks {
-		if encoded := encodedTasks.ScanNext(); task.New != nil {
+		if encoded := encodedTasks.ScanNext(); task.New != nil && isCompactable(task.New, encoded) {
 			tasks = append(tasks, EncodedTask{task.New.Id, task.New, string(encoded)})
 		}
 	}

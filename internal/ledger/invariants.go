@@ -94,11 +94,11 @@ func (s *State) checkCell(transaction *ledgerpb.Transaction, old, cell *ledgerpb
 	return nil
 }
 
-// ComparePublications orders telemetry by (publisher incarnation, sequence). Either may be nil.
+// ComparePublications orders telemetry by (handover count, publisher incarnation, sequence). Either may be nil.
 func ComparePublications(a, b *ledgerpb.Telemetry) int {
 	return slices.Compare(
-		[]uint64{a.GetPublisherIncarnation(), a.GetSequence()},
-		[]uint64{b.GetPublisherIncarnation(), b.GetSequence()})
+		[]uint64{a.GetHandoverCount(), a.GetPublisherIncarnation(), a.GetSequence()},
+		[]uint64{b.GetHandoverCount(), b.GetPublisherIncarnation(), b.GetSequence()})
 }
 
 // checkTotals checks the invariants that span records, after the change is installed.

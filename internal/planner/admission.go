@@ -36,6 +36,9 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
 		return refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
 	}
+	if deadline := command.SubmissionDeadline; deadline != 0 && now >= deadline {
+		return refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
+	}
 	if command.MayHaveOtherOwner && p.state.IsReconciling() {
 		return refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
 	}

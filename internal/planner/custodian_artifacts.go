@@ -10,6 +10,10 @@ import (
 const (
 	// uploadRetention is for how many milliseconds an unfinished upload can be resumed.
 	uploadRetention = 24 * 3_600_000
+	// SubmissionLease is for how many milliseconds after a pin its submission may be decided.
+	// The pins within pinRenewalInterval share one commit.
+	SubmissionLease    = 5_000
+	pinRenewalInterval = 1_000
 	// DefaultStorageQuota bounds the bytes of one tenant's artifacts.
 	DefaultStorageQuota = 1 << 40
 )
@@ -37,13 +41,19 @@ func (c *custodian) changeArtifact(now int64, command *ledgerpb.ArtifactCommand)
 		if old.Content == nil {
 			return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
 		}
-		if kind.PinUntil <= old.PinnedUntil {
+		if kind.PinUntil <= old.PinnedUntil && now+SubmissionLease-pinRenewalInterval < old.SubmissionDeadline {
 			return &ledgerpb.Result{Object: old}
 		}
-		object.PinnedUntil = kind.PinUntil
+		// The deadline always grows, so that an unpin that was prepared earlier is refused.
+		object.PinnedUntil, object.SubmissionDeadline = max(old.PinnedUntil, kind.PinUntil), max(old.SubmissionDeadline+1, now+SubmissionLease)
+	case *ledgerpb.ArtifactCommand_Unpin:
+		if kind.Unpin.ObjectId != old.Id || kind.Unpin.SubmissionDeadline != old.SubmissionDeadline {
+			return refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "artifact %q was pinned again", command.Name)
+		}
+		object.PinnedUntil = min(old.PinnedUntil, kind.Unpin.PinnedUntil)
 	case *ledgerpb.ArtifactCommand_Delete:
 		if old.PinnedUntil > now {
-			return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of a task whose deadline is %d s away",
+			return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task whose deadline is at most %d s away",
 				command.Name, (old.PinnedUntil-now+999)/1000)
 		}
 		object.Deleted = true

@@ -127,6 +127,11 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 				record.Name, record.Platform, publication.Platform)
 			continue
 		}
+		publication, refusal := bindPublication(now, record.Telemetry, publication)
+		if refusal != nil {
+			result = refusal
+			continue
+		}
 		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
 			continue
 		}

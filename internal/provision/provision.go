@@ -148,7 +148,6 @@ func buildDirectory(options Options) (directory.Directory, error) {
 		return directory.Directory{}, err
 	}
 	initial := directory.Directory{Directory: &directorypb.Directory{
-		FormatVersion:              directory.FormatVersion,
 		Revision:                   1,
 		Platforms:                  map[string]uint32{},
 		Authorities:                []*directorypb.Authority{authority},
@@ -156,6 +155,7 @@ func buildDirectory(options Options) (directory.Directory, error) {
 		CertificateLifetimeSeconds: int64(lifetime / time.Second),
 	}}
 	rand.Read(initial.TokenKeySeed)
+	initial.Upgrade()
 	for _, server := range options.Servers {
 		if err := initial.AddServer(server.Name, server.Address); err != nil {
 			return directory.Directory{}, err

@@ -76,7 +76,11 @@ func (s *agentService) OpenSession(stream agentpb.AgentService_OpenSessionServer
 	}
 	if replica := s.router.Replica(shardID); replica != nil {
 		s.waitForElection(stream.Context(), replica)
-		err := replica.ServeSession(stream, first, func(registration *ledgerpb.Registration) error {
+		schedules := scheduleStream{SessionStream: stream, openTask: s.router.config.OpenScheduledTask}
+		if first.CachesSpecs {
+			schedules.specs = &agentpb.SpecCache{}
+		}
+		err := replica.ServeSession(schedules, first, func(registration *ledgerpb.Registration) error {
 			return s.authorizeRegistration(stream.Context(), shardID, registration)
 		})
 		if errors.Is(err, io.EOF) {

@@ -32,6 +32,8 @@ type Config struct {
 	// returns the shard that owns the platform. For LocatePlatforms, cell is
 	// empty and any agent passes. Its error is a gRPC status.
 	AuthorizeAgent func(ctx context.Context, cell, platform string) (shardID uint32, err error)
+	// OpenScheduledTask, if set, returns a task as its cell's agent receives it. An error ends the session.
+	OpenScheduledTask func(*ledgerpb.Task) (*ledgerpb.Task, error)
 	// Metrics, if set, receives the metrics of the hosted replicas.
 	Metrics prometheus.Registerer
 	// Logger defaults to slog.Default().

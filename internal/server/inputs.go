@@ -19,15 +19,15 @@ const maxConcurrentPins = 256
 
 // artifactPin is the one pin of an artifact for a batch, and its result.
 type artifactPin struct {
-	until     int64
-	sizeBytes int64
-	err       error
+	until              int64
+	sizeBytes          int64
+	submissionDeadline int64
+	err                error
 }
 
 // pinInputs keeps the artifacts that submissions name until their deadlines. It fills in
 // each input's size, by which the planner reserves storage and staging time, or else the submission's error.
 func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
-	type artifactName struct{ tenant, name string }
 	pins := map[artifactName]*artifactPin{}
 	for _, entry := range submissions {
 		for _, input := range entry.submit.Spec.Inputs {
@@ -43,6 +43,10 @@ func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
 			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}}
 			object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: name.tenant, Name: name.name}, command, nil)
 			pin.sizeBytes, pin.err = object.GetReservedBytes(), err
+			// A leader of release 0.1.0 does not renew the deadline.
+			if s.isUpgraded() {
+				pin.submissionDeadline = object.GetSubmissionDeadline()
+			}
 			return nil
 		})
 	}
@@ -51,6 +55,7 @@ func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
 		for _, input := range entry.submit.Spec.Inputs {
 			pin := pins[artifactName{entry.submit.Tenant, input.Artifact}]
 			input.SizeBytes, entry.err = pin.sizeBytes, cmp.Or(entry.err, pin.err)
+			entry.submit.SubmissionDeadline = min(cmp.Or(entry.submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
 		}
 		if isMissingInput(entry.err) {
 			entry.err = s.copyInputSizes(ctx, entry.submit, newInputError(entry.err))

@@ -16,6 +16,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/auth"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/enroll"
 	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
@@ -106,4 +107,24 @@ func TestRetiredAuthorityLosesItsOpenConnections(t *testing.T) {
 		t.Errorf("Renew error = %v, expected a refusal or a closed connection", err)
 	}
 	clustertest.WaitUntil(t, "the server has closed the connection", func() bool { return connection.GetState() != connectivity.Ready })
+}
+
+func TestPublisherCannotPublishAnothersCell(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	publish := func(publisher string, incarnation uint64, powerWatts float64, cells ...string) error {
+		request := &umbrav1.PublishTelemetryRequest{Incarnation: incarnation, Sequence: 1, ValidUntil: testDeadline}
+		for _, cell := range cells {
+			request.Cells = append(request.Cells, &umbrav1.CellTelemetry{Cell: cell, Platform: "p0", PowerLimitWatts: powerWatts, RatedPowerWatts: 2000})
+		}
+		return getError(c.operator.WithToken(requireValue(c.secrets.IssueToken(auth.RolePublisher, publisher))).Telemetry.PublishTelemetry(ctx, request))
+	}
+	requireCode(t, codes.OK, publish("own", 1, 2000, "p0-c0"))
+	requireCode(t, codes.PermissionDenied, publish("other", 100, 1000, "p0-c0", "p0-c1"))
+	requireCode(t, codes.OK, publish("own", 2, 600, "p0-c0"))
+	for cell, expected := range map[string]float64{"p0-c0": 600, "p0-c1": 1000} {
+		if actual := requireValue(c.operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: cell})).Cell.PowerLimitWatts; actual != expected {
+			t.Errorf("%s has a limit of %g W, expected %g W", cell, actual, expected)
+		}
+	}
 }

@@ -33,6 +33,8 @@ var (
 		ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES: codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_STALE_ROUTE:         codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN:   codes.Unavailable,
+		ledgerpb.Refusal_REFUSAL_PIN_EXPIRED:         codes.Unavailable,
+		ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER:     codes.PermissionDenied,
 		ledgerpb.Refusal_REFUSAL_EXHAUSTED:           codes.ResourceExhausted,
 	}
 )

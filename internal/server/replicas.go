@@ -42,7 +42,7 @@ func (s *Server) openReplicas() error {
 			}
 		}
 		if _, err := os.Stat(path); err == nil || slices.Contains(layout.Replicas, s.name) {
-			if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.fs, FeedBytes: s.config.FeedBytes, Logger: s.logger}); err != nil {
+			if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.fs, IsUpgraded: s.isUpgraded, FeedBytes: s.config.FeedBytes, Logger: s.logger}); err != nil {
 				return err
 			}
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/reflection"
@@ -91,10 +92,11 @@ type Server struct {
 	// platformRequests queues the platforms that wait for a shard.
 	platformRequests chan platformRequest
 
-	gate          submissionGate
-	callsInFlight atomic.Int64
-	tenantLimiter tenantLimiter
-	isDraining    atomic.Bool
+	gate              submissionGate
+	callsInFlight     atomic.Int64
+	tenantLimiter     tenantLimiter
+	publisherWarnings rate.Sometimes
+	isDraining        atomic.Bool
 	// lifetime ends the background loops, for which Close waits.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -129,6 +131,8 @@ func Start(config Config) (*Server, error) {
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
 	s.startLoop(directoryRefreshInterval, (&slotMover{Server: s}).copyRequestIDs)
+	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
+	s.startLoop(pinSweepInterval, s.sweepPins)
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
 	s.startLoop(policyInterval, (&escrowBalancer{Server: s}).reconcileShards)
 	s.logger.Info("server started", "address", s.listener.Addr().String(), "shards", s.router.ListShards())
@@ -158,10 +162,11 @@ func open(config Config) (*Server, error) {
 	}
 	s := &Server{
 		config: config, name: identity.Name, credentials: credentials, dataLock: dataLock, listener: config.Listener,
-		logger:           cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
-		startedAt:        time.Now(),
-		fs:               config.Injector.WrapFS(vfs.Default),
-		platformRequests: make(chan platformRequest),
+		logger:            cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
+		startedAt:         time.Now(),
+		fs:                config.Injector.WrapFS(vfs.Default),
+		publisherWarnings: rate.Sometimes{Interval: time.Minute},
+		platformRequests:  make(chan platformRequest),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.ledgerClockOffset.Store(config.Injector.Now().UnixMilli())
@@ -172,13 +177,14 @@ func open(config Config) (*Server, error) {
 		Name: s.name, Dial: s.dialRaftConnection, FS: s.fs, WallClock: config.Injector.Now, Logger: s.logger,
 	})
 	s.router = router.New(router.Config{
-		Name:           s.name,
-		Dial:           s.dialPeer,
-		ListReplicas:   s.listReplicas,
-		FindAddress:    func(name string) string { return s.loadView().FindServer(name).GetAddress() },
-		AuthorizeAgent: s.authorizeAgent,
-		Metrics:        s.metrics.registry,
-		Logger:         s.logger,
+		Name:              s.name,
+		Dial:              s.dialPeer,
+		ListReplicas:      s.listReplicas,
+		FindAddress:       func(name string) string { return s.loadView().FindServer(name).GetAddress() },
+		AuthorizeAgent:    s.authorizeAgent,
+		OpenScheduledTask: s.openScheduledTask,
+		Metrics:           s.metrics.registry,
+		Logger:            s.logger,
 	})
 	return s, nil
 }

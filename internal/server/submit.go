@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -48,7 +49,8 @@ func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTas
 		return nil, decided.err
 	}
 	s.setRoutingHint(ctx, decided)
-	return &umbrav1.SubmitTaskResponse{Task: convert.ToAPITask(decided.task, s.readLedgerTime().UnixMilli())}, nil
+	task, err := s.convertTask(getCaller(ctx), decided.task, s.readLedgerTime().UnixMilli())
+	return &umbrav1.SubmitTaskResponse{Task: task}, err
 }
 
 func (s *Server) setRoutingHint(ctx context.Context, decided *submission) {
@@ -193,7 +195,7 @@ func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitT
 	for index, request := range requests {
 		entry := &submissions[index]
 		entry.index = index
-		switch entry.submit, entry.err = newSubmitCommand(origin, request); {
+		switch entry.submit, entry.err = s.newSubmitCommand(origin, request); {
 		case entry.err != nil:
 			finish([]*submission{entry})
 		case len(entry.submit.Spec.Inputs) == 0:
@@ -225,13 +227,17 @@ func (s *Server) submitWithInputs(ctx context.Context, submissions []*submission
 	s.submitToHomes(ctx, pinned, finish)
 }
 
-func newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledgerpb.SubmitCommand, error) {
+func (s *Server) newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledgerpb.SubmitCommand, error) {
 	key, err := origin.resolveTaskKey(request.Tenant, request.RequestId)
 	if err != nil {
 		return nil, err
 	}
 	spec, err := convert.ToLedgerSpec(request.Spec)
-	return &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}, err
+	if err != nil {
+		return nil, err
+	}
+	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
+	return submit, s.loadView().sealEnvironment(submit)
 }
 
 func (s *Server) submitToHomes(ctx context.Context, submissions []*submission, finish finishFunc) {
@@ -308,7 +314,8 @@ func (s *Server) decideBatch(ctx context.Context, current *view, batch []*submis
 
 // copyWithoutRoute returns a new command, because the router may still hold submit.
 func copyWithoutRoute(submit *ledgerpb.SubmitCommand) *ledgerpb.SubmitCommand {
-	return &ledgerpb.SubmitCommand{Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec, SlotTableVersion: submit.SlotTableVersion}
+	return &ledgerpb.SubmitCommand{Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec,
+		SlotTableVersion: submit.SlotTableVersion, SubmissionDeadline: submit.SubmissionDeadline}
 }
 
 func (s *Server) executeAtDestination(ctx context.Context, current *view, batch []*submission) ([]*ledgerpb.Result, error) {
@@ -338,6 +345,9 @@ func (s *Server) executeAtDestination(ctx context.Context, current *view, batch 
 func (s *Server) recordResult(ctx context.Context, shard uint32, entry *submission, result *ledgerpb.Result) {
 	if entry.task, entry.err = result.Task, convertRefusal(result); result.Refusal == ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS {
 		entry.task, entry.err = s.resolveConflict(ctx, shard, entry.submit, entry.err)
+		if status.Code(entry.err) == codes.AlreadyExists && len(entry.submit.Spec.Exec.GetEnv()) > 0 {
+			entry.task, entry.err = s.matchDecryptedTask(ctx, shard, entry.submit, entry.err)
+		}
 	}
 	switch {
 	case entry.err != nil:

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -59,7 +60,8 @@ func (s *taskService) GetTask(ctx context.Context, request *umbrav1.GetTaskReque
 	if err != nil {
 		return nil, err
 	}
-	return &umbrav1.GetTaskResponse{Task: convert.ToAPITask(result.Tasks[0], result.Time)}, nil
+	task, err := s.convertTask(getCaller(ctx), result.Tasks[0], result.Time)
+	return &umbrav1.GetTaskResponse{Task: task}, err
 }
 
 func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainTaskRequest) (*umbrav1.ExplainTaskResponse, error) {
@@ -71,9 +73,10 @@ func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainT
 	if err != nil {
 		return nil, err
 	}
-	response := &umbrav1.ExplainTaskResponse{Task: convert.ToAPITask(committed.Tasks[0], committed.Time), Outlook: convertOutlook(committed.Tasks[0])}
-	if ledger.IsFinished(committed.Tasks[0]) {
-		return response, nil
+	response := &umbrav1.ExplainTaskResponse{Outlook: convertOutlook(committed.Tasks[0])}
+	response.Task, err = s.convertTask(getCaller(ctx), committed.Tasks[0], committed.Time)
+	if err != nil || ledger.IsFinished(committed.Tasks[0]) {
+		return response, err
 	}
 	prospective, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: key}})
 	if err != nil {
@@ -93,7 +96,8 @@ func (s *taskService) CancelTask(ctx context.Context, request *umbrav1.CancelTas
 	if err != nil {
 		return nil, err
 	}
-	return &umbrav1.CancelTaskResponse{Task: convert.ToAPITask(result.Task, s.readLedgerTime().UnixMilli())}, nil
+	task, err := s.convertTask(origin, result.Task, s.readLedgerTime().UnixMilli())
+	return &umbrav1.CancelTaskResponse{Task: task}, err
 }
 
 func (s *taskService) ApproveTask(ctx context.Context, request *umbrav1.ApproveTaskRequest) (*umbrav1.ApproveTaskResponse, error) {
@@ -110,7 +114,8 @@ func (s *taskService) ApproveTask(ctx context.Context, request *umbrav1.ApproveT
 	if err != nil && !hasVerdict(result.GetTask(), request.Approved) {
 		return nil, err
 	}
-	return &umbrav1.ApproveTaskResponse{Task: convert.ToAPITask(result.Task, s.readLedgerTime().UnixMilli())}, nil
+	task, err := s.convertTask(origin, result.Task, s.readLedgerTime().UnixMilli())
+	return &umbrav1.ApproveTaskResponse{Task: task}, err
 }
 
 // hasVerdict reports whether task, which may be nil, already has this verdict.
@@ -149,14 +154,16 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	}
 	response := &umbrav1.ListTasksResponse{}
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
+	var conversionErr error
 	response.NextPageToken, err = s.concatenatePages(ctx, query, request, func(page *shardpb.QueryResult) int {
 		for _, task := range page.Tasks {
-			response.Tasks = append(response.Tasks, convert.ToAPITask(task, page.Time))
+			converted, err := s.convertTask(getCaller(ctx), task, page.Time)
+			response.Tasks, conversionErr = append(response.Tasks, converted), cmp.Or(conversionErr, err)
 		}
 		return len(page.Tasks)
 	})
 	response.Tasks = slices.DeleteFunc(response.Tasks, func(task *umbrav1.Task) bool { return !convert.MatchesStates(request.Filter, task) })
-	return response, err
+	return response, cmp.Or(err, conversionErr)
 }
 
 // resolveFilter restricts filter to the tasks that the caller may see.

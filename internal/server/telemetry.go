@@ -5,9 +5,13 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/convert"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 )
 
 // publicationsPerCommand bounds the time for which one command holds a shard's planner.
@@ -25,6 +29,12 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 	if err != nil {
 		return nil, err
 	}
+	// A replica of release 0.1.0 would refuse the handover to another publisher.
+	if publisher := getCaller(ctx).getPublisherName(); s.isUpgraded() {
+		for _, publication := range publications {
+			publication.Telemetry.Publisher = publisher
+		}
+	}
 	// A new platform needs shard 0, for which the known ones must not wait.
 	newcomers, knownErr := s.publishToKnownPlatforms(ctx, s.loadView(), publications)
 	if len(newcomers) == 0 {
@@ -39,6 +49,17 @@ func (s *telemetryService) PublishTelemetry(ctx context.Context, request *umbrav
 		_, err = s.publishToKnownPlatforms(ctx, current, newcomers)
 	}
 	return &umbrav1.PublishTelemetryResponse{}, cmp.Or(knownErr, err)
+}
+
+// getPublisherName returns the name to which the caller's cells are bound. A new token or certificate with the same name keeps them.
+func (c *caller) getPublisherName() string {
+	switch {
+	case c.node != nil:
+		return c.node.String()
+	case c.role == roleOperator:
+		return planner.OperatorPublisher
+	}
+	return "publisher/" + c.claims.Subject
 }
 
 // publishToKnownPlatforms returns the publications whose platform has no shard in current.
@@ -56,6 +77,10 @@ func (s *Server) publishToKnownPlatforms(ctx context.Context, current *view, pub
 		for chunk := range slices.Chunk(byShard[shard], publicationsPerCommand) {
 			commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: chunk}}})
 		}
-		return s.executeAll(ctx, shard, commands)
+		err := s.executeAll(ctx, shard, commands)
+		if status.Code(err) == codes.PermissionDenied {
+			s.publisherWarnings.Do(func() { s.logger.Warn("publication refused", "error", err) })
+		}
+		return err
 	})
 }

@@ -28,16 +28,17 @@ const (
 
 // tenantConcurrency holds how many of a tenant's calls of a costly method run at once. More wait.
 var tenantConcurrency = map[string]int{
-	umbrav1.TaskService_ListTasks_FullMethodName:         maxTenantScans,
-	umbrav1.TaskService_ListDecisions_FullMethodName:     maxTenantPlans,
-	umbrav1.TaskService_PlanTask_FullMethodName:          maxTenantPlans,
-	umbrav1.TaskService_ExplainTask_FullMethodName:       maxTenantPlans,
-	umbrav1.TenantService_GetTenant_FullMethodName:       maxTenantPlans,
-	umbrav1.ArtifactService_ListArtifacts_FullMethodName: maxTenantScans,
-	umbrav1.ArtifactService_ReadArtifact_FullMethodName:  maxTenantRelays,
-	umbrav1.OutputService_ListOutputs_FullMethodName:     maxTenantRelays,
-	umbrav1.OutputService_ReadOutputs_FullMethodName:     maxTenantRelays,
-	umbrav1.OutputService_ReadLogs_FullMethodName:        maxTenantLogReads,
+	umbrav1.TaskService_ListTasks_FullMethodName:          maxTenantScans,
+	umbrav1.TaskService_ListDecisions_FullMethodName:      maxTenantPlans,
+	umbrav1.TaskService_PlanTask_FullMethodName:           maxTenantPlans,
+	umbrav1.TaskService_ExplainTask_FullMethodName:        maxTenantPlans,
+	umbrav1.TenantService_GetTenant_FullMethodName:        maxTenantPlans,
+	umbrav1.ArtifactService_ListArtifacts_FullMethodName:  maxTenantScans,
+	umbrav1.ArtifactService_DeleteArtifact_FullMethodName: maxTenantScans,
+	umbrav1.ArtifactService_ReadArtifact_FullMethodName:   maxTenantRelays,
+	umbrav1.OutputService_ListOutputs_FullMethodName:      maxTenantRelays,
+	umbrav1.OutputService_ReadOutputs_FullMethodName:      maxTenantRelays,
+	umbrav1.OutputService_ReadLogs_FullMethodName:         maxTenantLogReads,
 }
 
 var errTenantOverloaded = status.Errorf(codes.ResourceExhausted,

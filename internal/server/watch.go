@@ -141,7 +141,10 @@ func (w *watcher) readSequence(shard uint32) uint64 {
 }
 
 func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
-	commits := convertCommits(shard, result.Transactions, w.request.Filter)
+	commits, err := w.convertCommits(shard, result.Transactions)
+	if err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isDraining.Load() || int(w.loadView().shardCount) > len(w.sequences) {
@@ -165,13 +168,18 @@ func newWatchResponse(commits []*umbrav1.Commit, sequences []uint64) *umbrav1.Wa
 	return &umbrav1.WatchTasksResponse{Commits: commits, Cursor: base64.RawURLEncoding.EncodeToString(cursor), Sequences: slices.Clone(sequences)}
 }
 
-// convertCommits depends only on the transactions, so every server sends the same commits.
-func convertCommits(shard uint32, transactions []*ledgerpb.Transaction, filter *umbrav1.TaskFilter) []*umbrav1.Commit {
+// convertCommits depends only on the transactions and the caller, so every server sends the same commits.
+func (w *watcher) convertCommits(shard uint32, transactions []*ledgerpb.Transaction) ([]*umbrav1.Commit, error) {
+	origin := getCaller(w.stream.Context())
 	var commits []*umbrav1.Commit
 	for _, transaction := range transactions {
 		commit := &umbrav1.Commit{Shard: shard, Sequence: transaction.Sequence, Time: convert.ToTimestamp(transaction.Time)}
 		for _, task := range transaction.Tasks {
-			if converted := convert.ToAPITask(task, transaction.Time); convert.MatchesStates(filter, converted) {
+			converted, err := w.convertTask(origin, task, transaction.Time)
+			if err != nil {
+				return nil, err
+			}
+			if convert.MatchesStates(w.request.Filter, converted) {
 				commit.Tasks = append(commit.Tasks, converted)
 			}
 		}
@@ -184,5 +192,5 @@ func convertCommits(shard uint32, transactions []*ledgerpb.Transaction, filter *
 			commits = append(commits, commit)
 		}
 	}
-	return commits
+	return commits, nil
 }

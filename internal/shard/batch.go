@@ -14,8 +14,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
-// BatchFormatVersion is the version of a log entry's content.
-const BatchFormatVersion = 1
+// BatchFormatVersion is the version of a log entry's content. An entry
+// without a large spec has store.InlineFormatVersion, which release 0.1.0 applies too.
+const BatchFormatVersion = 2
 
 // targetBatchBytes is the size at which a batch takes no more transactions.
 const targetBatchBytes = 1 << 20
@@ -25,18 +26,31 @@ const batchTransactionsField protowire.Number = 3
 
 // encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the
 // length of that prefix. It sets the Encoded field of each to a part of data.
-func encodeBatch(term uint64, changes []*ledger.Change) (data []byte, changeCount int, err error) {
-	header, err := (&storepb.Batch{FormatVersion: BatchFormatVersion, Term: term}).MarshalVT()
-	sizes, byteCount := make([]int, 0, len(changes)), len(header)
-	for ; changeCount < len(changes) && byteCount < targetBatchBytes; changeCount++ {
-		sizes = append(sizes, changes[changeCount].Transaction.SizeVT())
-		byteCount += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(sizes[changeCount])
+// Only if mayOmitSpecs is set may the batch have BatchFormatVersion.
+func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs bool) (data []byte, changeCount int, err error) {
+	type sizedTransaction struct {
+		*ledgerpb.Transaction
+		size int
 	}
+	batch := &storepb.Batch{FormatVersion: store.InlineFormatVersion, Term: term}
+	transactions, byteCount := make([]sizedTransaction, 0, len(changes)), batch.SizeVT()
+	for ; changeCount < len(changes) && byteCount < targetBatchBytes; changeCount++ {
+		change := changes[changeCount]
+		transaction := sizedTransaction{change.Transaction, change.Transaction.SizeVT()}
+		if mayOmitSpecs && transaction.size > ledger.MaxInlineSpecBytes {
+			if reduced := change.OmitLargeSpecs(); reduced != nil {
+				transaction, batch.FormatVersion = sizedTransaction{reduced, reduced.SizeVT()}, BatchFormatVersion
+			}
+		}
+		transactions = append(transactions, transaction)
+		byteCount += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(transaction.size)
+	}
+	header, err := batch.MarshalVT()
 	data = append(make([]byte, 0, byteCount), header...)
-	for index, size := range sizes {
-		data = protowire.AppendVarint(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), uint64(size))
-		data = data[:len(data)+size]
-		changes[index].Encode(data[len(data)-size:])
+	for index, transaction := range transactions {
+		data = protowire.AppendVarint(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), uint64(transaction.size))
+		data = data[:len(data)+transaction.size]
+		changes[index].EncodeAs(transaction.Transaction, data[len(data)-transaction.size:])
 	}
 	return data, changeCount, err
 }
@@ -47,7 +61,7 @@ func (c *Core) applyEntry(event consensus.Event) (err error) {
 	if c.isLeader() && event.Term == c.leadership.Term {
 		if committed, found := c.pipeline.proposer.takeCommitted(event.Data); found || len(event.Data) == 0 {
 			c.storeEntry(event, committed.changes)
-			c.finished.addCommitted(c.committedSequence, committed.encodedTransactions)
+			c.finished.addCommitted(c.committedSequence, event.Data, committed.encodedTransactions, committed.changes)
 			c.releaseCommitted(committed)
 			return nil
 		}
@@ -82,8 +96,8 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	if batch.FormatVersion != BatchFormatVersion {
-		return nil, fmt.Errorf("batch has version=%d, expected %d: %w", batch.FormatVersion, BatchFormatVersion, store.ErrUnsupportedFormat)
+	if batch.FormatVersion < store.InlineFormatVersion || batch.FormatVersion > BatchFormatVersion {
+		return nil, fmt.Errorf("batch has version=%d, expected 1 to %d: %w", batch.FormatVersion, BatchFormatVersion, store.ErrUnsupportedFormat)
 	}
 	first := &ledgerpb.Transaction{}
 	if len(encodedTransactions) > 0 {
@@ -96,13 +110,13 @@ func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 		c.logger.Error("refused a batch", "index", event.Index, "term", event.Term, "batch_term", batch.Term)
 		return nil, nil
 	}
-	c.finished.addCommitted(c.state.Sequence(), encodedTransactions)
 	changes := make([]*ledger.Change, 0, len(encodedTransactions))
 	for chunk := range slices.Chunk(encodedTransactions, ledger.PrefetchCount) {
 		if changes, err = c.applyTransactions(chunk, changes); err != nil {
 			return nil, err
 		}
 	}
+	c.finished.addCommitted(first.Sequence-1, event.Data, encodedTransactions, changes)
 	// Without sessions this is too little work for another goroutine.
 	c.addPublisherJob(0, func(p *publisher) { p.publishChanges(changes) })
 	return changes, nil
@@ -118,6 +132,7 @@ func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []
 	}
 	c.prefetchTransactions(transactions)
 	for index, transaction := range transactions {
+		c.state.RestoreSpecs(transaction)
 		change, err := c.state.Apply(transaction)
 		if err != nil {
 			return nil, err

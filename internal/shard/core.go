@@ -88,6 +88,8 @@ type Core struct {
 	encodingWorker, publishingWorker worker
 	// executor, if set, lets the planner use other goroutines.
 	executor planner.Executor
+	// isUpgraded is Config.IsUpgraded. The encoding worker calls it.
+	isUpgraded func() bool
 
 	applied           consensus.Position
 	committedSequence uint64
@@ -112,7 +114,7 @@ type Core struct {
 
 // NewCore loads the live records from records. Call SetLog before any other method.
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
-	c := &Core{store: records, logger: logger}
+	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }}
 	for class := range c.queues {
 		c.queues[class].capacity = commandClass(class).getLimits().capacity
 	}
@@ -248,7 +250,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		c.leadership.Leader = event.Leader
 		if event.Ready {
 			c.leadership.Term = event.Term
-			c.pipeline.proposer = &proposer{log: c.log, term: event.Term}
+			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded}
 			c.planner.SetExecutor(c.executor)
 			c.planner.BecomeLeader(c.getTime())
 			c.firstTickTime = c.getTime() + firstTickDelay

@@ -37,6 +37,8 @@ type finishedTask struct{ sequence, hash uint64 }
 type encodedBatch struct {
 	lastSequence uint64
 	transactions [][]byte
+	// changes is nil unless the encodings may lack specs.
+	changes []*ledger.Change
 }
 
 func newFinishedTasks(sequence uint64) finishedTasks {
@@ -53,15 +55,22 @@ func (f *finishedTasks) add(transaction *ledgerpb.Transaction) {
 	}
 }
 
-// addCommitted takes the encodings of the transactions that follow previousSequence.
-func (f *finishedTasks) addCommitted(previousSequence uint64, transactions [][]byte) {
-	f.batches.push(encodedBatch{previousSequence + uint64(len(transactions)), transactions})
+// addCommitted takes the log entry that follows previousSequence, with its encoded transactions and their changes.
+func (f *finishedTasks) addCommitted(previousSequence uint64, entry []byte, transactions [][]byte, changes []*ledger.Change) {
+	if !store.MayOmitSpecs(entry) {
+		changes = nil
+	}
+	f.batches.push(encodedBatch{previousSequence + uint64(len(transactions)), transactions, changes})
 }
 
 func (f *finishedTasks) decodeCommitted(sequence uint64) (*ledgerpb.Transaction, error) {
 	index, _ := slices.BinarySearchFunc(f.batches.list(), sequence, func(batch encodedBatch, sequence uint64) int { return cmp.Compare(batch.lastSequence, sequence) })
 	batch, transaction := f.batches.list()[index], &ledgerpb.Transaction{}
-	return transaction, transaction.UnmarshalVT(batch.transactions[len(batch.transactions)-1-int(batch.lastSequence-sequence)])
+	offset := len(batch.transactions) - 1 - int(batch.lastSequence-sequence)
+	if batch.changes != nil {
+		return batch.changes[offset].Transaction, nil
+	}
+	return transaction, transaction.UnmarshalVT(batch.transactions[offset])
 }
 
 // findRecentTask returns the last task with the given key and its hash that finished after the floor, or nil.

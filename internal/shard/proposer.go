@@ -12,8 +12,9 @@ import (
 // holds whatever has accumulated, so batches grow with the load and add no delay
 // without it. proposeQueued runs on a worker, and the other methods in Step.
 type proposer struct {
-	log  Log
-	term uint64
+	log        Log
+	term       uint64
+	isUpgraded func() bool
 
 	mutex     sync.Mutex
 	unencoded []*ledger.Change
@@ -55,7 +56,7 @@ func (p *proposer) proposeQueued() {
 }
 
 func (p *proposer) proposeBatch(changes []*ledger.Change) (changeCount int, err error) {
-	entry, changeCount, err := encodeBatch(p.term, changes)
+	entry, changeCount, err := encodeBatch(p.term, changes, p.isUpgraded())
 	if err != nil {
 		return 0, err
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	ForceRecovery bool
 	// FeedBytes is passed to store.Config.
 	FeedBytes int64
+	// IsUpgraded reports whether every replica knows BatchFormatVersion. Nil means that they do.
+	IsUpgraded func() bool
 	// FS holds the store. The default is vfs.Default.
 	FS vfs.FS
 	// Logger defaults to slog.Default().
@@ -100,6 +102,9 @@ func Open(config Config) (*Replica, error) {
 	}
 	r.core.SetLog(r.group)
 	r.core.executor = runConcurrently
+	if config.IsUpgraded != nil {
+		r.core.isUpgraded = config.IsUpgraded
+	}
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
 	r.stats.Store(new(r.core.Stats()))
 	ctx, stop := context.WithCancel(context.Background())

@@ -50,7 +50,7 @@ func Rebase(fs vfs.FS, directory string, now int64) error {
 		}
 		for _, transaction := range planner.PlanRestore(state, now) {
 			changes := []*ledger.Change{state.Load(transaction)}
-			data, _, err := encodeBatch(position.Term, changes)
+			data, _, err := encodeBatch(position.Term, changes, false)
 			if err != nil {
 				return err
 			}

@@ -91,14 +91,19 @@ func (r *Replica) scanFeed(ctx context.Context, request *shardpb.WatchRequest, r
 	if err != nil {
 		return err
 	}
-	byteCount := 0
-	for _, transaction := range transactions {
+	for index, byteCount := 0, 0; index < len(transactions) && byteCount < pollResultBytes; index++ {
+		transaction := transactions[index]
+		if request.Tasks != nil {
+			specBytes, err := r.store.RestoreSpecs(transaction, request.Tasks.Tenant)
+			if err != nil {
+				return err
+			}
+			byteCount += specBytes
+		}
 		result.Sequence = transaction.Sequence
 		if selected := selectRecords(request, transaction); selected != nil {
 			result.Transactions = append(result.Transactions, selected)
-			if byteCount += selected.SizeVT(); byteCount >= pollResultBytes {
-				break
-			}
+			byteCount += selected.SizeVT()
 		}
 	}
 	return nil

@@ -40,7 +40,7 @@ type expiryTable struct {
 	cursor []byte
 }
 
-func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, now int64) {
+func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bool, now int64) {
 	if task.Status == ledgerpb.Status_STATUS_FORWARDED {
 		// A pointer must outlive the task that it points to, which ends near its deadline.
 		now = max(now, task.Spec.GetDeadline()) + pointerMargin.Milliseconds()
@@ -61,6 +61,9 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, now int64) {
 	}
 	addKey(appendRequestKey(make([]byte, 0, usualKeyBytes), task))
 	addKey(makeNumberKey(table, task.Id))
+	if mayHaveSpecRow {
+		addKey(makeNumberKey(tableSpecs, task.Id))
+	}
 	if task.Decision.GetVersion() > 1 {
 		addKey(makeNumberKey(tableDecisions, task.Id))
 	}

@@ -58,7 +58,7 @@ func (r *recentCommits) trim(writtenSequence uint64) {
 
 // ReadFeed returns consecutive transactions from sequence after+1, and none if
 // that one has not been appended. A reader has its own cursor, so a slow one
-// delays nothing; its cursor expires instead.
+// delays nothing; its cursor expires instead. A task may lack its spec until RestoreSpecs.
 func (s *Store) ReadFeed(ctx context.Context, after uint64) ([]*ledgerpb.Transaction, error) {
 	var transactions []*ledgerpb.Transaction
 	if commits, isRecent := s.listRecentCommits(after); isRecent {

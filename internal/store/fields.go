@@ -4,12 +4,14 @@ import "google.golang.org/protobuf/encoding/protowire"
 
 // The numbers of the fields that the store reads without decoding their message.
 const (
-	batchTransactionsField protowire.Number = 3
-	transactionTasksField  protowire.Number = 3
-	taskIDField            protowire.Number = 1
-	taskTenantField        protowire.Number = 2
-	taskRequestIDField     protowire.Number = 3
-	taskStatusField        protowire.Number = 6
+	batchFormatVersionField protowire.Number = 1
+	batchTransactionsField  protowire.Number = 3
+	transactionTasksField   protowire.Number = 3
+	taskIDField             protowire.Number = 1
+	taskTenantField         protowire.Number = 2
+	taskRequestIDField      protowire.Number = 3
+	taskStatusField         protowire.Number = 6
+	specInputsField         protowire.Number = 13
 )
 
 // findNumber reads a varint field of an encoded message, and skips the fields before it.

@@ -32,10 +32,10 @@ func isPageFull(page Page, recordCount, rowCount, byteCount int) bool {
 	return recordCount == page.Size || rowCount >= pageRowLimit || byteCount >= pageByteLimit
 }
 
-// MatchTask reports whether filter selects task.
+// MatchTask reports whether filter selects task, which may be nil.
 func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	// A filter costs nothing on other tenants' tasks.
-	if filter.Tenant != "" && filter.Tenant != task.Tenant {
+	if task == nil || filter.Tenant != "" && filter.Tenant != task.Tenant {
 		return false
 	}
 	for name, expected := range filter.Labels {
@@ -45,6 +45,7 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	}
 	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) &&
+		(!filter.HasInputs || len(task.Spec.GetInputs()) > 0) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&
 		(len(filter.Outcomes) == 0 || slices.Contains(filter.Outcomes, task.Decision.GetOutcome())) &&
@@ -86,7 +87,7 @@ func (s *Store) listNamedTasks(filter *storepb.TaskFilter, page Page) ([]*ledger
 		if err != nil {
 			return nil, nil, err
 		}
-		if byteCount += task.SizeVT(); task != nil && MatchTask(filter, task) {
+		if byteCount += task.SizeVT(); MatchTask(filter, task) {
 			tasks = append(tasks, task)
 		}
 	}

@@ -37,13 +37,14 @@ func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, err
 	}
 	visitChunk(first)
 	return getPosition(progress), errors.Join(
-		scanChunks(s, tableLiveTasks, func(tasks []*ledgerpb.Task) { visitChunk(&ledgerpb.Transaction{Tasks: tasks}) }),
-		scanChunks(s, tableObjects, func(objects []*ledgerpb.Object) { visitChunk(&ledgerpb.Transaction{Objects: objects}) }),
+		scanChunks(s, tableLiveTasks, s.restoreLiveSpecs, func(tasks []*ledgerpb.Task) { visitChunk(&ledgerpb.Transaction{Tasks: tasks}) }),
+		scanChunks(s, tableObjects, nil, func(objects []*ledgerpb.Object) { visitChunk(&ledgerpb.Transaction{Objects: objects}) }),
 	)
 }
 
-// scanChunks visits every record of a table, in order. Other goroutines read and decode the chunks ahead.
-func scanChunks[R any, M message[R]](s *Store, table byte, visit func([]M)) (err error) {
+// scanChunks visits every record of a table, in order. Other goroutines read and decode the chunks ahead,
+// and pass each to complete unless that is nil.
+func scanChunks[R any, M message[R]](s *Store, table byte, complete func([]M) error, visit func([]M)) (err error) {
 	type chunk struct {
 		records []M
 		err     error
@@ -57,6 +58,9 @@ func scanChunks[R any, M message[R]](s *Store, table byte, visit func([]M)) (err
 			for index, row := range rows {
 				decoded.records[index] = new(R)
 				decoded.err = cmp.Or(decoded.err, s.decodeRecord(row.key, row.value, decoded.records[index]))
+			}
+			if decoded.err == nil && complete != nil {
+				decoded.err = complete(decoded.records)
 			}
 			result <- decoded
 		}()

@@ -147,27 +147,28 @@ func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
 		if found, err := s.readRecord(makeNumberKey(table, id), task); err != nil {
 			return nil, err
 		} else if found {
-			return task, nil
+			return s.restoreSpec(task)
 		}
 	}
 	return nil, nil
 }
 
+// decodeTask returns nil if the task has expired since record was read.
 func (s *Store) decodeTask(id uint64, record []byte) (*ledgerpb.Task, error) {
 	task := &ledgerpb.Task{}
 	if err := task.UnmarshalVT(record); err != nil {
 		return nil, s.reportCorruption(fmt.Errorf("task %d: %w", id, err))
 	}
-	return task, nil
+	return s.restoreSpec(task)
 }
 
 func (s *Store) readProgress() (*storepb.Progress, error) {
-	progress := &storepb.Progress{FormatVersion: FormatVersion}
+	progress := &storepb.Progress{FormatVersion: InlineFormatVersion}
 	if _, err := s.readRecord(makeNumberKey(tableProgress), progress); err != nil {
 		return nil, err
 	}
-	if progress.FormatVersion != FormatVersion {
-		return nil, fmt.Errorf("store has version=%d, expected %d: %w", progress.FormatVersion, FormatVersion, ErrUnsupportedFormat)
+	if progress.FormatVersion < InlineFormatVersion || progress.FormatVersion > FormatVersion {
+		return nil, fmt.Errorf("store has version=%d, expected 1 to %d: %w", progress.FormatVersion, FormatVersion, ErrUnsupportedFormat)
 	}
 	return progress, nil
 }

@@ -68,14 +68,19 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 		}
 		return
 	}
+	byteCount := len(encodedTask)
+	if !ledger.HasSpec(encodedTask) {
+		byteCount += task.Spec.SizeVT()
+	}
+	mayHaveSpecRow := byteCount > ledger.MaxInlineSpecBytes
 	if isYoung {
-		w.expiry.addTask(task, tableShortTasks, now)
+		w.expiry.addTask(task, tableShortTasks, mayHaveSpecRow, now)
 	} else {
 		w.rows.delete(makeNumberKey(tableLiveTasks, task.Id))
 		w.rows.put(makeNumberKey(tableFinishedTasks, task.Id), encodedTask)
-		w.expiry.addTask(task, tableFinishedTasks, now)
+		w.expiry.addTask(task, tableFinishedTasks, mayHaveSpecRow, now)
 	}
-	addHistory(w.usage.addTask(task), task, len(encodedTask), now, getRetention(w.policy))
+	addHistory(w.usage.addTask(task), task, byteCount, now, getRetention(w.policy))
 }
 
 func (w *writer) addOtherRecords(change *ledger.Change) {

@@ -26,9 +26,10 @@ const (
 // them with one ingestion that also removes its old rows, so neither side
 // holds more than a buffer in memory.
 type snapshot struct {
-	store    *Store
-	position consensus.Position
-	iterator *pebble.Iterator
+	store         *Store
+	formatVersion uint32
+	position      consensus.Position
+	iterator      *pebble.Iterator
 }
 
 // OpenSnapshot returns a view of everything that has been appended.
@@ -51,7 +52,7 @@ func (s *Store) OpenSnapshot() (consensus.Snapshot, error) {
 		s.users.Done()
 		return nil, err
 	}
-	return &snapshot{store: s, position: getPosition(s.writer.progress), iterator: iterator}, nil
+	return &snapshot{store: s, formatVersion: s.writer.progress.FormatVersion, position: getPosition(s.writer.progress), iterator: iterator}, nil
 }
 
 func getPosition(progress *storepb.Progress) consensus.Position {
@@ -62,7 +63,7 @@ func (v *snapshot) Position() consensus.Position { return v.position }
 
 func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	var byteCount int64
-	buffer := binary.AppendUvarint(nil, FormatVersion)
+	buffer := binary.AppendUvarint(nil, uint64(v.formatVersion))
 	writeBuffer := func() error {
 		written, err := destination.Write(buffer)
 		byteCount += int64(written)
@@ -110,8 +111,8 @@ func (s *Store) StageSnapshot(position consensus.Position, source io.Reader) err
 	reader := bufio.NewReaderSize(source, streamBufferBytes)
 	if version, err := binary.ReadUvarint(reader); err != nil {
 		return err
-	} else if version != FormatVersion {
-		return fmt.Errorf("snapshot has version=%d, expected %d: %w", version, FormatVersion, ErrUnsupportedFormat)
+	} else if version < InlineFormatVersion || version > FormatVersion {
+		return fmt.Errorf("snapshot has version=%d, expected 1 to %d: %w", version, FormatVersion, ErrUnsupportedFormat)
 	}
 	staged := &stagedSnapshot{position: position}
 	for isComplete := false; !isComplete; {

@@ -28,8 +28,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
-// FormatVersion is the version of the key layout and of the snapshot stream.
-const FormatVersion = 1
+// FormatVersion is the version of the key layout and of the snapshot stream. See also InlineFormatVersion.
+const FormatVersion = 2
 
 // DefaultFeedBytes is the default size of the change feed.
 const DefaultFeedBytes = 512 << 20

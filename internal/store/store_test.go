@@ -213,7 +213,7 @@ func TestExpiryRowsAreBounded(t *testing.T) {
 	var table expiryTable
 	var rows rowBuffer
 	for id := range uint64(4 * expiryRowBytes / 20) {
-		table.addTask(&ledgerpb.Task{Id: id, Tenant: "a", RequestId: "x"}, tableFinishedTasks, 0)
+		table.addTask(&ledgerpb.Task{Id: id, Tenant: "a", RequestId: "x"}, tableFinishedTasks, false, 0)
 	}
 	table.addRows(&rows, 1)
 	if len(rows.rows) < 4 || slices.ContainsFunc(rows.rows, func(r row) bool { return len(r.value) > expiryRowBytes+100 }) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -20,6 +21,9 @@ type rowPrefilter struct {
 	// A message's encoding contains that of each of its fields, so a selected
 	// row contains at least one byte string of every group.
 	groups [][][]byte
+	// specFields are all in the spec of a selected row, which may omit that.
+	specFields [][]byte
+	hasInputs  bool
 }
 
 func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
@@ -35,13 +39,32 @@ func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
 		requestIDs = append(requestIDs, []byte(requestID))
 	}
 	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}}
+	prefilter := rowPrefilter{statuses: filter.Statuses, hasInputs: filter.HasInputs}
+	prefilter.groups = slices.DeleteFunc(groups, func(group [][]byte) bool { return len(group) == 0 })
 	for name, value := range filter.Labels {
-		groups = append(groups, [][]byte{[]byte(name)}, [][]byte{[]byte(value)})
+		prefilter.specFields = append(prefilter.specFields, []byte(name), []byte(value))
 	}
-	return rowPrefilter{filter.Statuses, slices.DeleteFunc(groups, func(group [][]byte) bool { return len(group) == 0 })}, nil
+	return prefilter, nil
+}
+
+func (p rowPrefilter) mayMatchSpec(row []byte) bool {
+	if len(p.specFields) == 0 && !p.hasInputs {
+		return true
+	}
+	spec := (&ledger.FieldScanner{Data: row, Number: ledger.TaskSpecField}).ScanNext()
+	if spec == nil {
+		return true
+	}
+	if p.hasInputs && (&ledger.FieldScanner{Data: spec, Number: specInputsField}).ScanNext() == nil {
+		return false
+	}
+	return !slices.ContainsFunc(p.specFields, func(field []byte) bool { return !bytes.Contains(spec, field) })
 }
 
 func (p rowPrefilter) mayMatch(row []byte) bool {
+	if !p.mayMatchSpec(row) {
+		return false
+	}
 	for _, group := range p.groups {
 		if !slices.ContainsFunc(group, func(field []byte) bool { return bytes.Contains(row, field) }) {
 			return false
@@ -89,10 +112,10 @@ func (s *Store) scanTaskPage(tables []byte, page Page, read func(id uint64, reco
 			nextToken = binary.BigEndian.AppendUint64(nil, id)
 			return false, nil
 		}
-		rowCount++
+		rowCount += computeRowCost(value)
 		task, err := read(id, value)
 		if task != nil {
-			tasks, byteCount = append(tasks, task), byteCount+len(value)
+			tasks, byteCount = append(tasks, task), byteCount+task.SizeVT()
 		}
 		return true, err
 	})

@@ -77,12 +77,13 @@ func (t *tenantScan) readPage(index *pebble.Iterator, page Page) (tasks []*ledge
 			if row == nil {
 				return nil, nil, err
 			}
+			rowCount += computeRowCost(row) - 1
 			task, err := t.store.decodeTask(entry.taskID, row)
 			if err != nil {
 				return nil, nil, err
 			}
 			if MatchTask(t.filter, task) {
-				tasks, byteCount = append(tasks, task), byteCount+len(row)
+				tasks, byteCount = append(tasks, task), byteCount+task.SizeVT()
 			}
 		}
 	}

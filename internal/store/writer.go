@@ -37,6 +37,8 @@ type writer struct {
 	usage    usageTable
 	expiry   expiryTable
 	history  historyLimiter
+	// liveSpecIDs holds unfinished tasks that are known to have a row in tableSpecs.
+	liveSpecIDs map[uint64]bool
 
 	// filter is nil until the first scan has ended, and nextFilter except during a scan.
 	filter, nextFilter *requestFilter
@@ -176,7 +178,7 @@ func (s *Store) writePending() error {
 // resetWriter adopts the durable content of the database.
 func (s *Store) resetWriter() error {
 	w := &writer{
-		db: s.db, young: &s.young, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(),
+		db: s.db, young: &s.young, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
 		feed:       tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
 		liveTasks:  tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
 		shortTasks: tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
@@ -221,6 +223,9 @@ func (w *writer) selectYoungFloor(commits []Commit) uint64 {
 
 // write gives rows to the young tasks up to youngFloor, and then applies commits, in one batch.
 func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
+	if err := s.writeSpecs(w, commits); err != nil {
+		return err
+	}
 	w.progress.YoungFloor = youngFloor
 	young, oldRetention := s.young.getView(), getRetention(w.policy)
 	var staging sync.WaitGroup

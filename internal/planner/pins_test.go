@@ -1,0 +1,36 @@
+package planner_test
+
+import (
+	"testing"
+
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+)
+
+func TestUnpinCannotOvertakeSubmission(t *testing.T) {
+	d := newDataPlane(t, 2, 2)
+	change := func(command *pb.ArtifactCommand, expected pb.Refusal) *pb.Object {
+		t.Helper()
+		command.Tenant, command.Name = "tenant", "scene"
+		return d.execute(&pb.Command{Kind: &pb.Command_Artifact{Artifact: command}}, expected).Object
+	}
+	commit := &pb.CommitArtifact{Content: &pb.Content{Sequence: 1, ResultTree: []byte("tree"), ResultBytes: 5}}
+	for _, replica := range change(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Create{Create: &pb.CreateArtifact{SizeBytes: 5}}}, pb.Refusal_REFUSAL_NONE).Replicas {
+		commit.Receipts = append(commit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+	}
+	change(&pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Commit{Commit: commit}}, pb.Refusal_REFUSAL_NONE)
+	pin := &pb.ArtifactCommand{Kind: &pb.ArtifactCommand_PinUntil{PinUntil: d.now + hour}}
+	newUnpin := func(object *pb.Object) *pb.ArtifactCommand {
+		return &pb.ArtifactCommand{Kind: &pb.ArtifactCommand_Unpin{Unpin: &pb.UnpinArtifact{ObjectId: object.Id, SubmissionDeadline: object.SubmissionDeadline}}}
+	}
+
+	first := change(pin, pb.Refusal_REFUSAL_NONE)
+	d.advance(planner.SubmissionLease)
+	late := &pb.SubmitCommand{Tenant: "tenant", RequestId: "late", Spec: &pb.Spec{}, SubmissionDeadline: first.SubmissionDeadline}
+	d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: late}}, pb.Refusal_REFUSAL_PIN_EXPIRED)
+	renewed := change(pin, pb.Refusal_REFUSAL_NONE)
+	change(newUnpin(first), pb.Refusal_REFUSAL_CONFLICT)
+	if object := change(newUnpin(renewed), pb.Refusal_REFUSAL_NONE); object.PinnedUntil != 0 {
+		t.Errorf("pinned_until = %d, expected 0", object.PinnedUntil)
+	}
+}

@@ -1,0 +1,40 @@
+package planner
+
+import (
+	"cmp"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// OperatorPublisher is the Telemetry.Publisher of an operator, who may overrule any publisher with a higher incarnation.
+const OperatorPublisher = "operator"
+
+// handoverDelay is for how many milliseconds a cell stays bound to a publisher whose telemetry has expired.
+const handoverDelay = 10_000
+
+// bindPublication returns publication as it is ordered against the cell's
+// current telemetry, which may be nil, or a refusal if the cell is bound to another publisher.
+//
+// A cell is bound to its first publisher. Once that one's telemetry has expired,
+// any valid publication takes over, so no wrong incarnation keeps the right publisher out.
+func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledgerpb.Publication) (*ledgerpb.Publication, *ledgerpb.Result) {
+	next, holder := publication.Telemetry, current.GetPublisher()
+	// A server names no publisher until it knows that the cluster is upgraded.
+	publisher, handoverCount := cmp.Or(next.Publisher, holder), current.GetHandoverCount()
+	isOther := holder != "" && holder != publisher
+	mayTakeOver := current != nil && next.Publisher != "" && now-handoverDelay >= current.ValidUntil && next.ValidUntil > now
+	switch {
+	case mayTakeOver && (isOther || next.PublisherIncarnation < current.PublisherIncarnation):
+		handoverCount++
+	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
+		return nil, refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
+			publication.Cell, holder, publisher, handoverDelay/1000)
+	}
+	if publisher != next.Publisher || handoverCount != next.HandoverCount {
+		publication = ledger.CopyMessage(publication)
+		publication.Telemetry = ledger.CopyMessage(next)
+		publication.Telemetry.Publisher, publication.Telemetry.HandoverCount = publisher, handoverCount
+	}
+	return publication, nil
+}

@@ -1,0 +1,127 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+	"github.com/kobalt-orbital/umbra/internal/wait"
+)
+
+// A submission pins its inputs until its deadline before any shard has decided it,
+// and the artifact's shard never hears how the task ends. So a pin is an upper
+// bound, which is lowered to what the unfinished tasks of all shards need. That is
+// safe once every shard refuses the submissions that have pinned and are not yet decided.
+const (
+	pinSweepInterval = 30 * time.Second
+	// pinClockMargin allows for the clock of a shard's next leader, in milliseconds.
+	pinClockMargin = 500
+)
+
+type artifactName struct{ tenant, name string }
+
+// inputUsage is the result of a scan of the unfinished tasks.
+type inputUsage struct {
+	// deadlines holds the latest deadline of the tasks that name each artifact.
+	deadlines map[artifactName]int64
+	// settledTime is a submission deadline up to which the scan has missed no submission.
+	settledTime int64
+}
+
+// scanInputs reads the unfinished tasks of tenant, or of all if it is empty.
+func (s *Server) scanInputs(ctx context.Context, tenant string) (*inputUsage, error) {
+	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: &storepb.TaskFilter{
+		Tenant: tenant, HasInputs: true, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED},
+	}}}
+	// A stale copy of the directory could lack a shard.
+	if _, err := s.readDirectory(ctx); err != nil {
+		return nil, err
+	}
+	usage := &inputUsage{deadlines: map[artifactName]int64{}, settledTime: planner.Never}
+	var mutex sync.Mutex
+	return usage, forEachShard(s.loadView().shardCount, func(shard uint32) error {
+		return s.queryEveryPage(ctx, shard, query, func(page *shardpb.QueryResult) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			usage.settledTime = min(usage.settledTime, page.Time-pinClockMargin)
+			for _, task := range page.Tasks {
+				for _, input := range task.Spec.Inputs {
+					name := artifactName{task.Tenant, input.Artifact}
+					usage.deadlines[name] = max(usage.deadlines[name], task.Spec.Deadline)
+				}
+			}
+		})
+	})
+}
+
+// lowerPin applies usage to artifact, whose record was read before the scan began.
+func (s *Server) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
+	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]
+	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.settledTime {
+		return nil
+	}
+	unpin := &ledgerpb.UnpinArtifact{PinnedUntil: neededUntil, ObjectId: artifact.Id, SubmissionDeadline: artifact.SubmissionDeadline}
+	_, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: artifact.Tenant, Name: artifact.Name}, &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_Unpin{Unpin: unpin}}, nil)
+	if code := status.Code(err); code == codes.Aborted || code == codes.NotFound {
+		// It was pinned again, or deleted.
+		return nil
+	}
+	return err
+}
+
+// releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
+func (s *Server) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) error {
+	artifact, err := s.findArtifact(ctx, key)
+	if status.Code(err) == codes.NotFound || err == nil && (!s.isUpgraded() || artifact.PinnedUntil == 0) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	usage, err := s.scanInputs(ctx, key.Tenant)
+	if err == nil && usage.deadlines[artifactName{key.Tenant, key.Name}] == 0 && artifact.SubmissionDeadline > usage.settledTime {
+		wait.Sleep(ctx, time.Duration(min(artifact.SubmissionDeadline-usage.settledTime, planner.SubmissionLease+pinClockMargin)+pinClockMargin)*time.Millisecond)
+		usage, err = s.scanInputs(ctx, key.Tenant)
+	}
+	if err != nil {
+		return err
+	}
+	return s.lowerPin(ctx, artifact.Object, usage)
+}
+
+// sweepPins lowers the pins of the artifacts in the shards that this server leads, so that they expire on time.
+func (s *Server) sweepPins(ctx context.Context) {
+	if err := s.lowerLedPins(ctx); err != nil && ctx.Err() == nil {
+		s.logger.Warn("artifact pins not checked", "error", err)
+	}
+}
+
+func (s *Server) lowerLedPins(ctx context.Context) error {
+	var pinned []*ledgerpb.Object
+	for shard := range s.listLedGroups() {
+		if !s.isUpgraded() || !slices.Contains(s.loadView().ArtifactShards, shard) {
+			continue
+		}
+		if err := s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifacts{}}, func(page *shardpb.QueryResult) {
+			pinned = append(pinned, slices.DeleteFunc(page.Objects, func(artifact *ledgerpb.Object) bool { return artifact.PinnedUntil <= page.Time })...)
+		}); err != nil {
+			return err
+		}
+	}
+	if len(pinned) == 0 {
+		return nil
+	}
+	usage, err := s.scanInputs(ctx, "")
+	for index := 0; err == nil && index < len(pinned); index++ {
+		err = s.lowerPin(ctx, pinned[index], usage)
+	}
+	return err
+}

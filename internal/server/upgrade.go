@@ -1,0 +1,41 @@
+package server
+
+import (
+	"context"
+
+	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+)
+
+// upgradeCluster raises the directory's version once every server knows the new one. The leader of shard 0 does that.
+func (s *Server) upgradeCluster(ctx context.Context) {
+	if s.isUpgraded() || s.listLedGroups()[0] == nil {
+		return
+	}
+	// A server that joins meanwhile makes the commit conflict, which repeats the check.
+	err := s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
+		if s.isEveryServerReadyToUpgrade(ctx, edited.Revision) {
+			edited.Upgrade()
+		}
+		return nil
+	})
+	if err == nil && s.isUpgraded() {
+		s.pushDirectory(ctx)
+		s.logger.Info("cluster upgraded", "format_version", directory.FormatVersion)
+	}
+}
+
+// isEveryServerReadyToUpgrade also requires that no copy of the directory has reached
+// nextRevision. After a restore one may have, and it would replace the new sealing key.
+func (s *Server) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision uint64) bool {
+	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
+	}) {
+		if answer.response.GetMaxFormatVersion() < directory.FormatVersion || answer.response.Server.GetDirectoryRevision() >= nextRevision {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Server) isUpgraded() bool { return s.loadView().IsUpgraded() }
