@@ -106,6 +106,9 @@ func (l *load) selectToken(tenant string) grpc.CallOption {
 
 func (l *load) sendSubmit(ctx context.Context, event *scenario.Submit) {
 	spec := buildSpec(event)
+	if l.EditSpec != nil {
+		l.EditSpec(event.TaskKey, spec)
+	}
 	relativeDeadline := scenario.ToDuration(event.DeadlineSeconds)
 	request := firstRequest{history.ComputeDigest(spec) ^ uint64(relativeDeadline), (event.GetTime() + relativeDeadline).Truncate(time.Millisecond)}
 	hash := [2]uint64{maphash.Comparable(l.seeds[0], event.TaskKey), maphash.Comparable(l.seeds[1], event.TaskKey)}

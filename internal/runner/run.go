@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
@@ -43,6 +44,10 @@ type Options struct {
 	OnNote func(at time.Duration, text string)
 	// OnRecord, if set, gets each record of the history. Both callbacks are called concurrently, and must be quick.
 	OnRecord func(history.Record)
+	// EditSpec, if set, may change the spec of each submission, such as into that of a real program.
+	EditSpec func(scenario.TaskKey, *umbrav1.TaskSpec)
+	// OnEnd, if set, is called after the final reads, while the cluster still runs.
+	OnEnd func(ctx context.Context, operator *client.Client)
 }
 
 // run is the state of one run.
@@ -221,6 +226,9 @@ func (r *run) play(ctx context.Context) error {
 	r.sleepUntil(ctx, r.end.Time+time.Second)
 	if err := r.writer.WaitForEvidence(ctx, r.end.Time); err != nil {
 		r.addError(err)
+	}
+	if r.OnEnd != nil {
+		r.OnEnd(ctx, r.operator)
 	}
 	return nil
 }
