@@ -37,3 +37,13 @@ The clients' retries go on for 3 s after the end, and the measurement takes anot
 
 Operator tokens bypass the gate, as they bypass the bound on calls: an operator must get in during an overload. A waiting call
 holds its encoded bytes, so that memory is bounded only by the number of calls and the size of a message.
+
+## A test that notices the gate
+
+Later changes bounded memory in other ways, and the test began to pass without the gate. Throughput separates the two, but it measures
+the host as well. The test now reads each server's peak of submissions in progress, and only `-faults.long` requires 0.3 of the capacity.
+
+| One run each, on 4 shared cores | Peak submissions of the three servers (limit 10,496) | Decided in 10 s |
+| --- | --- | --- |
+| With the gate | 7,784 to 7,792 | 477,800 |
+| With a gate that admits everything | 49,056 to 104,856 | 204,964 |

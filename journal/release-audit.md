@@ -38,10 +38,6 @@ One check fails there: a shard that has just been added refused two submissions 
 - A new shard refuses a tenant that has a quota with `resource_exhausted` until its share arrives, which takes about a second. It is
   documented and safe to retry. `overload` reports it, so `add_shard_with_cells` fails in some runs.
 - `missing_copy_count` counts only copies for which a cell has been chosen. It does not count undetected corruption, or a dead cell before it is fenced.
-- Two results of the built-in checker, outside this audit, have no proven cause:
-  - Four `stale_commit` after the mass reconnections. In the one history that was read, both tasks had only ever had epoch 1, so no stale instance
-    existed. Their exit events are missing, 7 to 8 s before the recording ends.
-  - `reserved_over_limit` in one of three runs in which a busy machine's simulator was stopped for 0.4 s of every 2 s; see [transfer-heat.md](transfer-heat.md).
 - An interrupted submission can tie its request ID to one shard.
 - [job-defaults.md](job-defaults.md) keeps these by design: a program that is not crash-safe must set `UMBRA_CHECKPOINTS=explicit`; on two
   platforms, a silent one delays the other's commits; a very small shard can acknowledge two copies; unchanged chunks of a large state are

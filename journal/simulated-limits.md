@@ -66,3 +66,23 @@ season, and the model found the real ones around the June solstice.
 On an overloaded host a wave had reservations 3 W above "the simulator's limit" in a rising ramp. The ledger had followed the
 forecast, and the simulator had taken its sample more than 200 ms late, so the record showed a limit that the model never had.
 It now records each missed change with its own time, before any later draw of that cell. A late cut is dated earlier too, which is stricter.
+
+## A rise within a millisecond
+
+One run in three with a simulator that was stopped for 0.4 s of every 2 s still had a `reserved_over_limit`, and twelve further runs had none.
+The first guess was that the stops delayed publications, but 0.4 s is far below the 5 s that a cut has.
+
+The simulator publishes a rise 200 ms late, and dates a missed change back only if it is at least 200 ms late. The two bounds meet exactly.
+The server then truncated the published time to its millisecond. A simulator that woke in the remainder of that millisecond recorded the rise
+after the reservation had begun. The steps of a ramp start at any nanosecond, so a stall has a small chance of ending there.
+
+To test that, 100 platforms rose 1 ms apart, each with a booked task, and one stop of 0.4 s ended among them.
+
+| Rises start at | Version | Runs with the finding |
+| --- | --- | --- |
+| A whole millisecond | 0.1.0 | 0 of 4 |
+| 0.9 ms after one | 0.1.0 | 4 of 4 |
+| 0.9 ms after one | A rise is rounded up | 0 of 4 |
+
+Dating changes back sooner would have hidden the finding, but the ledger would still have counted on power before its publisher's time.
+The server now gives each millisecond its lowest published limit. The history of the original run was not kept, so its cause is inferred.

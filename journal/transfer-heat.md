@@ -33,7 +33,7 @@ The fixes were measured together.
 | Runs with any finding, simulator not stopped | 0 of 3 | 0 of 3 |
 | Cold evacuation without busy loops (wire time 24 s) | 24.51 to 24.62 s | 24.57 to 24.61 s |
 
-The `reserved_over_limit` findings were not traced. The stops, of which the checker was not told, also delay the publication of limits.
+A [rounded forecast](simulated-limits.md#a-rise-within-a-millisecond) produces such a `reserved_over_limit`.
 
 ## Options not taken
 
