@@ -27,9 +27,12 @@ const (
 // The agent retries after any other.
 var ErrJobFailed = errors.New("job failed")
 
-// IsExhaustion reports whether err is a lack of this machine's resources, which is no fault of a job.
+// ErrHostFault marks an error that nothing in a task can cause, whatever its errno.
+var ErrHostFault = errors.New("host fault")
+
+// IsExhaustion reports whether err is a lack of this machine's resources, or an ErrHostFault. Neither is the fault of a job.
 func IsExhaustion(err error) bool {
-	return slices.ContainsFunc([]error{unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN},
+	return slices.ContainsFunc([]error{ErrHostFault, unix.ENOBUFS, unix.ENOSPC, unix.EDQUOT, unix.EROFS, unix.EIO, unix.ENOMEM, unix.EMFILE, unix.ENFILE, unix.EAGAIN},
 		func(cause error) bool { return errors.Is(err, cause) })
 }
 
@@ -45,7 +48,8 @@ func ComputeDirtyShare(task *ledgerpb.Task, work int64) float64 {
 // Driver starts the instances of one job type. It is safe for concurrent use.
 type Driver interface {
 	// Start creates an instance with a power share of zero. ctx bounds only the
-	// call. An error fails the job's attempt, with the error's text as the reason.
+	// call. After an error for which IsExhaustion holds, the agent repeats the call in the
+	// same directories. Any other fails the job's attempt, with its text as the reason.
 	Start(ctx context.Context, job Job) (Instance, error)
 }
 

@@ -39,6 +39,12 @@ func (f *freezer) freeze() error {
 	if f.isQuiescent {
 		return nil
 	}
+	if !f.isFrozen {
+		// Listing the threads of very many processes is slow until they leave the CPUs.
+		for _, id := range listJobProcessIDs() {
+			interruptThread(id)
+		}
+	}
 	threadIDs := listJobThreads()
 	isQuiescent, hasUntraced := true, false
 	for _, threadID := range threadIDs {
@@ -87,10 +93,7 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 	if _, err := unix.PtraceGetEventMsg(threadID); err == nil { // succeeds only in a ptrace stop
 		return true, true
 	}
-	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
-	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
-	isNew := callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
-	isTraced := unix.PtraceInterrupt(threadID) == nil
+	isNew, isTraced := interruptThread(threadID)
 	if isNew {
 		return false, false
 	}
@@ -99,6 +102,14 @@ func (f *freezer) stopThread(threadID int) (isStopped, wasTraced bool) {
 		return true, true
 	}
 	return isTraced && thread.state == "D" && f.isWaitingForVforkChild(threadID), isTraced
+}
+
+// interruptThread makes a thread stop, and reports whether this call has begun to trace it, and whether it is traced.
+func interruptThread(threadID int) (isNew, isTraced bool) {
+	// With these options, a child of a traced thread starts stopped, and the supervisor's death resumes no thread.
+	const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_EXITKILL
+	isNew = callPtrace(unix.PTRACE_SEIZE, threadID, options) == nil
+	return isNew, unix.PtraceInterrupt(threadID) == nil
 }
 
 func callPtrace(request, threadID int, data uintptr) error {

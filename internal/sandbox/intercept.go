@@ -5,17 +5,14 @@ import (
 	"math"
 	"runtime"
 	"strings"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxUnconfinedSessions is how many sessions of a job may run on every CPU.
+	// maxUnconfinedSessions is how many sessions a job may have at once, and still run on every CPU.
 	maxUnconfinedSessions = 16
-	// sessionScanCostRatio bounds the share of a core that counting the sessions takes.
-	sessionScanCostRatio = 10
 )
 
 // The kernel's struct seccomp_notif, seccomp_notif_resp and seccomp_notif_addfd.
@@ -47,8 +44,7 @@ type interceptor struct {
 	ownerID  int
 	// freeSessionCount is how many more sessions are certain to be within maxUnconfinedSessions.
 	freeSessionCount int
-	nextScanAt       time.Time
-	hasConfined      bool
+	isConfined       bool
 }
 
 func (i *interceptor) serveCalls() {
@@ -84,7 +80,7 @@ func (i *interceptor) answerCall(call *notification) {
 	case unix.SYS_SETSID:
 		err = i.admitSession(int(call.threadID))
 	case unix.SYS_SCHED_SETAFFINITY:
-		if i.hasConfined {
+		if i.isConfined {
 			response.flags = 0 // The call succeeds without effect.
 		}
 	}
@@ -117,16 +113,16 @@ func (i *interceptor) createMemoryFile(call *notification) error {
 }
 
 // admitSession precedes the setsid of a thread. With the kernel's autogroups, each session gets as much
-// CPU time as the whole agent, whatever its priority. So a job's excess sessions must leave one CPU free.
+// CPU time as the whole agent, whatever its priority. So a job with many sessions must leave one CPU free.
 func (i *interceptor) admitSession(threadID int) error {
 	if strings.TrimSpace(readText("/proc/sys/kernel/sched_autogroup_enabled")) != "1" {
 		return nil
 	}
-	if startedAt := time.Now(); i.freeSessionCount <= 0 && startedAt.After(i.nextScanAt) {
+	if i.freeSessionCount <= 0 && !i.isConfined {
 		i.freeSessionCount = maxUnconfinedSessions - countSessions()
-		i.nextScanAt = time.Now().Add(sessionScanCostRatio * time.Since(startedAt))
 	}
-	if i.freeSessionCount--; i.freeSessionCount >= 0 {
+	if i.freeSessionCount > 0 {
+		i.freeSessionCount--
 		return nil
 	}
 	var cpus unix.CPUSet
@@ -141,8 +137,13 @@ func (i *interceptor) admitSession(threadID int) error {
 		firstCPU++
 	}
 	cpus.Clear(firstCPU)
-	i.hasConfined = true
-	return unix.SchedSetaffinity(threadID, &cpus)
+	if !i.isConfined {
+		i.isConfined = true
+		for _, id := range listJobThreads() {
+			_ = unix.SchedSetaffinity(id, &cpus) // fails only if the thread has exited
+		}
+	}
+	return unix.SchedSetaffinity(threadID, &cpus) // The listing may have missed its creation.
 }
 
 func countSessions() int {

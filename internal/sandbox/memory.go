@@ -9,8 +9,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// peakMeasurementInterval is how often a job within its limit is measured exactly, which walks its page tables.
-const peakMeasurementInterval = time.Second
+const (
+	// peakMeasurementInterval is how often a job within its limit is measured exactly, which walks its page tables.
+	peakMeasurementInterval = time.Second
+	// largeBufferBytes is about the most that a kernel with default settings buffers for one socket.
+	largeBufferBytes = 8 << 20
+)
 
 // memoryMeter measures what a job holds of the host's memory, apart from the page cache.
 type memoryMeter struct {
@@ -22,12 +26,16 @@ type memoryMeter struct {
 // measure returns the job's memory, or a cheaper overestimate if that is within limitBytes.
 func (m *memoryMeter) measure() int64 {
 	processes := listJobProcesses()
-	byteCount := measureKernelObjects(processes)
+	byteCount, openFiles := measureKernelObjects(), listBufferedFiles(processes)
 	processes = slices.DeleteFunc(processes, func(p process) bool { return sharesAddressSpace(p.id, p.parentID) })
 	byteCount += measureSharedAnonymousMappings(processes)
 	var privateBytes int64
 	for _, p := range processes {
 		privateBytes += sumFields(p.findLiveDirectory()+"/status", "RssAnon", "VmSwap", "VmPTE", "HugetlbPages") << 10
+	}
+	// A measurement delays the release of a socket that the job closes meanwhile, so it is made only if it can matter.
+	if byteCount+privateBytes+int64(len(openFiles))*largeBufferBytes > m.limitBytes {
+		byteCount += measureBuffers(openFiles)
 	}
 	// Resident sizes count a page once for each process that has inherited it, and proportional sizes once.
 	if estimate := byteCount + privateBytes; len(processes) > 1 {
@@ -52,15 +60,14 @@ func sumProportionalSizes(processes []process) (byteCount int64) {
 }
 
 // measureKernelObjects returns the memory that needs no mapping: /tmp, which
-// includes the files of memfd_create, System V IPC, and the buffers of pipes and sockets.
-func measureKernelObjects(processes []process) int64 {
+// includes the files of memfd_create, and System V IPC.
+func measureKernelObjects() int64 {
 	const inodeBytes, messageBytes, semaphoreBytes = 1 << 10, 64, 64
 	temporary := readFileSystemStatus(temporaryDirectory)
 	return int64(temporary.Blocks-temporary.Bfree)*temporary.Bsize + int64(temporary.Files-temporary.Ffree)*inodeBytes +
 		sumColumn("/proc/sysvipc/shm", "rss") + sumColumn("/proc/sysvipc/shm", "swap") +
 		sumColumn("/proc/sysvipc/msg", "cbytes") + sumColumn("/proc/sysvipc/msg", "qnum")*messageBytes +
-		sumColumn("/proc/sysvipc/sem", "nsems")*semaphoreBytes +
-		measureBuffers(processes)
+		sumColumn("/proc/sysvipc/sem", "nsems")*semaphoreBytes
 }
 
 // measureSharedAnonymousMappings counts each such mapping at its length, because its pages outlive
@@ -76,21 +83,26 @@ func measureSharedAnonymousMappings(processes []process) (byteCount int64) {
 	return min(byteCount, hostKibibytes<<10)
 }
 
-// measureBuffers returns the data in the job's pipes and sockets. The kernel charges the data of a
-// Unix socket to its sender, which may be closed, so the readable bytes are a second lower bound.
-func measureBuffers(processes []process) int64 {
-	var readableBytes, chargedBytes int64
+func listBufferedFiles(processes []process) (files []*openFile) {
 	for file := range iterateOpenFiles(processes) {
-		isSocket := file.hasType(unix.S_IFSOCK)
-		if !isSocket && !file.hasType(unix.S_IFIFO) {
-			continue
+		if file.hasType(unix.S_IFSOCK) || file.hasType(unix.S_IFIFO) {
+			files = append(files, file)
 		}
+	}
+	return files
+}
+
+// measureBuffers returns the data in pipes and sockets. The kernel charges the data of a
+// Unix socket to its sender, which may be closed, so the readable bytes are a second lower bound.
+func measureBuffers(files []*openFile) int64 {
+	var readableBytes, chargedBytes int64
+	for _, file := range files {
 		descriptor, err := duplicateDescriptor(file)
 		if err != nil {
 			continue
 		}
 		byteCount, _ := unix.IoctlGetUint32(descriptor, unix.TIOCINQ)
-		if readableBytes += int64(byteCount); isSocket {
+		if readableBytes += int64(byteCount); file.hasType(unix.S_IFSOCK) {
 			chargedBytes += measureSocketMemory(descriptor)
 		} else {
 			chargedBytes += int64(byteCount)

@@ -22,29 +22,42 @@ type inspection struct {
 	passed chan struct{}
 }
 
-// enforceLimit returns once check has passed, with the time that its first call took.
-func (s *supervisor) enforceLimit(check func() *Exit) time.Duration {
+// limitMonitor repeats the check of one limit.
+type limitMonitor struct {
+	supervisor *supervisor
+	check      func() *Exit
+	// checkedStop is supervisor.stopNumber at the start of the last check.
+	checkedStop uint64
+}
+
+// enforceLimit returns once the job is within the limit, with the time that the check took while the job ran.
+func (m *limitMonitor) enforceLimit() time.Duration {
+	stopNumber := m.supervisor.stopNumber.Load()
+	if stopNumber != 0 && stopNumber == m.checkedStop {
+		return 0
+	}
+	m.checkedStop = stopNumber
 	startedAt := time.Now()
-	violation := check()
+	violation := m.check()
 	duration := time.Since(startedAt)
 	if violation != nil {
-		request := inspection{check, make(chan struct{})}
-		s.inspections <- request
+		request := inspection{m.check, make(chan struct{})}
+		m.supervisor.inspections <- request
 		<-request.passed
 	}
 	return duration
 }
 
 func (s *supervisor) monitorMemory() {
-	for {
-		time.Sleep(max(memoryCheckInterval, memoryCheckCostRatio*s.enforceLimit(s.checkMemory)))
+	for monitor := (&limitMonitor{supervisor: s, check: s.checkMemory}); ; {
+		time.Sleep(max(memoryCheckInterval, memoryCheckCostRatio*monitor.enforceLimit()))
 	}
 }
 
 func (s *supervisor) monitorStorage() {
-	for {
+	for monitor := (&limitMonitor{supervisor: s, check: s.checkStorage}); ; {
 		freeBytes := measureFreeSpace()
-		waitForStorageCheck(storageCheckCostRatio*s.enforceLimit(s.checkStorage), freeBytes, measureFreeSpace)
+		waitForStorageCheck(storageCheckCostRatio*monitor.enforceLimit(), freeBytes, measureFreeSpace)
 	}
 }
 

@@ -1,11 +1,12 @@
 package sandbox
 
 import (
+	"errors"
 	"iter"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,6 +17,10 @@ import (
 
 // clockTick is the unit of the times in /proc/PID/stat on both supported architectures.
 const clockTick = 10 * time.Millisecond
+
+const readBufferBytes = 16 << 10
+
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // process is an entry of /proc/PID/stat.
 type process struct {
@@ -36,19 +41,36 @@ func parseInteger(text string) int64 {
 	return value
 }
 
+// readFile passes the content of a file or a directory to consume, piece by piece. It makes half as
+// many system calls as package os, and stopping a job of thousands of processes waits for them.
+func readFile(path string, read func(descriptor int, buffer []byte) (int, error), consume func(piece []byte)) {
+	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(descriptor)
+	buffer := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buffer)
+	for {
+		count, err := read(descriptor, buffer[:])
+		if count > 0 {
+			consume(buffer[:count])
+		} else if !errors.Is(err, unix.EINTR) {
+			return
+		}
+	}
+}
+
 func readText(path string) string {
-	content, _ := os.ReadFile(path)
-	return string(content)
+	var text strings.Builder
+	readFile(path, unix.Read, func(piece []byte) { text.Write(piece) })
+	return text.String()
 }
 
 // listNumbers returns the entries of directory whose names are numbers, in ascending order.
 func listNumbers(directory string) (numbers []int) {
-	file, err := os.Open(directory)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	names, _ := file.Readdirnames(0)
+	var names []string
+	readFile(directory, unix.ReadDirent, func(piece []byte) { _, _, names = unix.ParseDirent(piece, -1, names) })
 	for _, name := range names {
 		if number, err := strconv.Atoi(name); err == nil {
 			numbers = append(numbers, number)

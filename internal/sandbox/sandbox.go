@@ -41,17 +41,15 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 	if err != nil {
 		return nil, err
 	}
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	control, remoteControl, err := createControlSocket()
 	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
+		return nil, err
 	}
-	control, remoteControl := os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control")
 	attributes, ownerID := buildSupervisorAttributes(spec.AllowNetwork)
-	s := &Sandbox{control: control, orderChanged: make(chan struct{}, 1), done: make(chan struct{})}
-	s.supervisor = &exec.Cmd{
+	s := newSandbox(control, &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{supervisorName}, Env: []string{"GOMAXPROCS=2"},
 		Stdout: stdout, Stderr: stderr, ExtraFiles: []*os.File{remoteControl}, SysProcAttr: attributes,
-	}
+	})
 	err = s.startSupervisor(spec.MemoryBytes)
 	remoteControl.Close()
 	if err != nil {
@@ -67,6 +65,18 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 	}
 	go s.sendOrders(spec.GetLeaseExpiry)
 	return s, nil
+}
+
+func newSandbox(control *os.File, supervisor *exec.Cmd) *Sandbox {
+	return &Sandbox{supervisor: supervisor, control: control, orderChanged: make(chan struct{}, 1), done: make(chan struct{})}
+}
+
+func createControlSocket() (local, remote *os.File, err error) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	return os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control"), nil
 }
 
 func (s *Sandbox) startSupervisor(memoryBytes int64) (err error) {

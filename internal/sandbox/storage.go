@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"unsafe"
@@ -71,10 +72,15 @@ func (m *storageMeter) measure() int64 {
 	processes := listJobProcesses()
 	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), readDiskCounters()
 	var tally storageTally
-	tally.addUnlinkedFiles(processes, hiddenExtents)
+	sockets := tally.addUnlinkedFiles(processes, hiddenExtents)
 	tally.addTree(hiddenExtents)
 	growthBytes := min(m.counters.freeBytes-counters.freeBytes, counters.writtenBytes-m.counters.writtenBytes)
-	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, m.visibleBytes+growthBytes-tally.getTotal())
+	missingBytes := m.visibleBytes + growthBytes - tally.getTotal()
+	// Reading a socket's queue delays its release if the job closes it meanwhile, so that needs a reason.
+	if (missingBytes > 0 || m.hiddenSizes[queuedFilesInode] > 0) && slices.ContainsFunc(sockets, hasQueuedFiles) {
+		hiddenExtents[queuedFilesInode] = 0
+	}
+	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
 	m.visibleBytes, m.counters = tally.getTotal(), readDiskCounters()
 	return tally.getTotal() + hiddenBytes
 }
@@ -101,8 +107,12 @@ func (m *storageMeter) estimateHiddenFiles(extents map[uint64]int64, missingByte
 	return byteCount
 }
 
-// addUnlinkedFiles adds the files that are open but have no name, and corrects hiddenExtents.
-func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) {
+func hasQueuedFiles(socket *openFile) bool {
+	return sumFields(socket.directory+"/fdinfo/"+strconv.Itoa(socket.descriptor), "scm_fds") > 0
+}
+
+// addUnlinkedFiles adds the files that are open but have no name, and removes them from hiddenExtents. It returns the open sockets.
+func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
 	var root unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, WorkingDirectory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
 	for file := range iterateOpenFiles(processes) {
@@ -111,10 +121,11 @@ func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[u
 		case status.Mnt_id == root.Mnt_id && status.Nlink == 0:
 			t.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
 			delete(hiddenExtents, status.Ino)
-		case file.hasType(unix.S_IFSOCK) && sumFields(file.directory+"/fdinfo/"+strconv.Itoa(file.descriptor), "scm_fds") > 0:
-			hiddenExtents[queuedFilesInode] = 0
+		case file.hasType(unix.S_IFSOCK):
+			sockets = append(sockets, file)
 		}
 	}
+	return sockets
 }
 
 // addTree adds the working directory, and removes from hiddenExtents the files that have another name in it.

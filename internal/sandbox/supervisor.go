@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +56,9 @@ type supervisor struct {
 	storage      storageMeter
 	cpu          cpuMeter
 	budget       cpuBudget
+	// stopNumber is 0 while the job may run, and counts its stops otherwise. One measurement holds for a whole stop.
+	stopNumber              atomic.Uint64
+	stopCount, measuredStop uint64
 
 	order               order
 	commandPID          int
@@ -108,7 +112,10 @@ func (s *supervisor) sendEvent(e event) {
 }
 
 func (s *supervisor) measureUsage() *driver.Usage {
-	s.cpu.measure()
+	if stopNumber := s.stopNumber.Load(); stopNumber == 0 || stopNumber != s.measuredStop {
+		s.measuredStop = stopNumber
+		s.cpu.measure()
+	}
 	s.reportedAt = readMonotonicClock()
 	return &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
 }
@@ -136,7 +143,8 @@ func (s *supervisor) superviseJob() Exit {
 			return *exit
 		}
 		timer.Reset(delay)
-		if readMonotonicClock() >= s.reportedAt+usageInterval {
+		// The measurement must not delay a stop that is under way.
+		if s.freezer.isFrozen == s.freezer.isQuiescent && readMonotonicClock() >= s.reportedAt+usageInterval {
 			s.sendEvent(event{Usage: s.measureUsage()})
 		}
 	}
@@ -156,6 +164,7 @@ func (s *supervisor) followOrder() (time.Duration, *Exit) {
 	hasBudget, budgetDelay := s.checkBudget()
 	elapsed := time.Since(s.startedAt) % throttlePeriod
 	if runTime := scaleDuration(throttlePeriod, s.order.Share); elapsed < runTime && hasBudget {
+		s.stopNumber.Store(0)
 		s.freezer.thaw()
 		return min(runTime-elapsed, budgetDelay), nil
 	}
@@ -186,6 +195,10 @@ func (s *supervisor) holdJob() (time.Duration, *Exit) {
 	}
 	if !s.freezer.isQuiescent {
 		return freezePollInterval, nil
+	}
+	if s.stopNumber.Load() == 0 {
+		s.stopCount++
+		s.stopNumber.Store(s.stopCount)
 	}
 	if len(s.pendingInspections) > 0 {
 		request := s.pendingInspections[0]

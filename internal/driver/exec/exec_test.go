@@ -24,6 +24,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
 // Inside a sandbox, "umbra" is this test binary.
@@ -79,7 +80,8 @@ func runJobHelper(action string, arguments []string) error {
 }
 
 func fillSocketBuffers() error {
-	for data := make([]byte, 100<<10); ; {
+	data := make([]byte, 100<<10)
+	for range 1500 {
 		pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
 		if err == nil {
 			_, err = unix.Write(pair[0], data)
@@ -88,12 +90,14 @@ func fillSocketBuffers() error {
 			return err
 		}
 	}
+	time.Sleep(time.Minute)
+	return nil
 }
 
 func checkRefusedCalls() error {
 	for number, expected := range map[uintptr]unix.Errno{
 		unix.SYS_PTRACE: unix.ENOSYS, unix.SYS_IO_URING_SETUP: unix.ENOSYS, unix.SYS_KEYCTL: unix.ENOSYS, unix.SYS_PRLIMIT64: unix.EPERM,
-		unix.SYS_FSETXATTR: unix.EOPNOTSUPP,
+		unix.SYS_FSETXATTR: unix.EOPNOTSUPP, unix.SYS_IO_SETUP: unix.ENOSYS,
 	} {
 		if _, _, errno := unix.Syscall6(number, uintptr(os.Getpid()), 0, 0, 0, 0, 0); errno != expected {
 			return fmt.Errorf("system call %d returned errno %d, expected %d", number, int(errno), int(expected))
@@ -210,9 +214,7 @@ func (j *testJob) requireSuccess() {
 func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *testJob {
 	t.Helper()
 	d, err := New(Config{})
-	if err != nil {
-		t.Skip(err)
-	}
+	sandboxtest.SkipIfUnavailable(t, err)
 	spec := &ledgerpb.Spec{
 		StateBytes: 64 << 20, MemoryBytes: 1 << 30,
 		Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}, Env: map[string]string{"GREETING": "hello"}},
@@ -396,14 +398,11 @@ func TestJobHasAProcessLimit(t *testing.T) {
 	startScript(t, fmt.Sprintf("grep -Eq '^Max processes +%[1]d +%[1]d ' /proc/self/limits", sandbox.MaxProcessCount)).requireSuccess()
 }
 
-// Socket buffers belong to no process or file, so only the kernel can count them.
-func TestKernelEnforcesMemoryLimitInDelegatedCgroup(t *testing.T) {
-	if err := sandbox.CheckCgroups(); err != nil {
-		t.Skip(err)
-	}
+// In a delegated cgroup, the kernel may act before the supervisor.
+func TestSocketBuffersCountAsMemory(t *testing.T) {
 	j := startScript(t, "umbra buffer", func(spec *ledgerpb.Spec) { spec.MemoryBytes = 32 << 20 })
-	if exit := <-j.exits; !strings.Contains(exit.Failure, "the kernel killed the job for exceeding its memory_bytes=33554432") {
-		t.Errorf("exit = %+v, stdout = %q, expected a kill by the kernel", exit, j.readLog(joblog.Stdout))
+	if exit := <-j.exits; !strings.Contains(exit.Failure, "its memory_bytes=33554432") || exit.Interrupted {
+		t.Errorf("exit = %+v, stdout = %q, expected a failure that names the limit", exit, j.readLog(joblog.Stdout))
 	}
 }
 

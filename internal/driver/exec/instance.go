@@ -3,6 +3,7 @@ package exec
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"sync"
@@ -78,7 +79,7 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 		return nil, err
 	}
 	if i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", driver.ErrHostFault, err) // Nothing of the job has run yet.
 	}
 	i.points.applyShare = i.sandbox.SetShare
 	go i.awaitExit()
@@ -104,6 +105,8 @@ func (i *instance) awaitExit() {
 	switch aborted := i.abortExit.Load(); {
 	case aborted != nil:
 		exit = *aborted
+	case ended.IsHostFault:
+		exit.Interrupted = true
 	case i.isSignalled.Load() && exit.Failure == "":
 		_ = i.job.Host.RequestCheckpoint(i.ctx) // fails only once the instance is stopped
 		exit = driver.Exit{Interrupted: true}
@@ -214,14 +217,17 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = i.job.Host.RequestCheckpoint(i.ctx)
+	if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
+		i.endSilently() // The instance is being stopped, so the job's hold never ends.
+		return err
+	}
 	// A last call is answered only if the move was aborted, and the job may exit next.
 	if mustRestart || isLastCall {
 		i.abort(driver.Exit{Interrupted: true})
 		return errors.New("the job is restarting")
 	}
 	i.points.leave()
-	return err
+	return nil
 }
 
 func (i *instance) Resume() {
@@ -229,9 +235,14 @@ func (i *instance) Resume() {
 	i.sandbox.Resume()
 }
 
-func (i *instance) Stop() {
+// endSilently kills the job, and reports no exit.
+func (i *instance) endSilently() {
 	i.cancel()
 	i.sandbox.Kill()
+}
+
+func (i *instance) Stop() {
+	i.endSilently()
 	<-i.finished
 }
 

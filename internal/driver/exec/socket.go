@@ -37,6 +37,7 @@ func startSocketServer(i *instance) (*socketServer, error) {
 	defer directory.Close()
 	// A socket address holds only 107 bytes, which the directory's path may exceed.
 	path := fmt.Sprintf("/proc/self/fd/%d/%s", directory.Fd(), socketName)
+	_ = os.Remove(path) // A failed start may have left it. If it stays, listening fails.
 	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
 	if err != nil {
 		return nil, err
@@ -70,6 +71,9 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	default:
 		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
 		return
+	}
+	if i.ctx.Err() != nil {
+		i.sandbox.Wait() // The job must not act on an error that its stop has caused.
 	}
 	if driver.IsExhaustion(err) {
 		i.hasMetExhaustion.Store(true)

@@ -1,0 +1,111 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver"
+)
+
+// fakeSupervisor is the far end of a sandbox's control socket.
+type fakeSupervisor struct {
+	t       *testing.T
+	control *os.File
+	decoder *json.Decoder
+}
+
+// connectFakeSupervisor returns a sandbox whose supervisor process is script, which takes no part in the protocol.
+func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (*Sandbox, *fakeSupervisor) {
+	control, remoteControl, err := createControlSocket()
+	requireNoError(t, err)
+	s := newSandbox(control, exec.Command("/bin/sh", "-c", script))
+	requireNoError(t, s.supervisor.Start())
+	go s.receiveEvents(json.NewDecoder(control))
+	go s.sendOrders(func() time.Time { return leaseExpiry })
+	t.Cleanup(func() {
+		remoteControl.Close()
+		s.Kill()
+	})
+	return s, &fakeSupervisor{t, remoteControl, json.NewDecoder(remoteControl)}
+}
+
+func (f *fakeSupervisor) awaitOrder(matches func(order) bool) (received order) {
+	f.t.Helper()
+	requireNoError(f.t, f.control.SetReadDeadline(time.Now().Add(time.Minute)))
+	for {
+		if requireNoError(f.t, f.decoder.Decode(&received)); matches(received) {
+			return received
+		}
+	}
+}
+
+func (f *fakeSupervisor) sendEvent(e event) {
+	requireNoError(f.t, json.NewEncoder(f.control).Encode(e))
+}
+
+func TestOrderHoldsEverySettingAndNeverExtendsTheLease(t *testing.T) {
+	leaseExpiry := time.Now().Add(time.Hour)
+	remainingTime := time.Until(leaseExpiry)
+	latestExpiry := readMonotonicClock() + remainingTime
+	s, supervisor := connectFakeSupervisor(t, "true", leaseExpiry)
+
+	s.SetCoreLimit(2)
+	s.Signal(unix.SIGUSR1)
+	s.Signal(unix.SIGTERM)
+	s.SetShare(0.5)
+
+	received := supervisor.awaitOrder(func(o order) bool { return o.Share == 0.5 })
+	if received.CoreLimit != 2 || received.Signal != unix.SIGUSR1 || received.ExpiresAt > latestExpiry || received.ExpiresAt < latestExpiry-time.Minute {
+		t.Errorf("order = %+v, expected 2 cores, the first signal, and an expiry just before %d", received, latestExpiry)
+	}
+}
+
+func TestReportOfEarlierPauseDoesNotEndLaterOne(t *testing.T) {
+	s, supervisor := connectFakeSupervisor(t, "true", time.Now())
+	cancelled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_ = s.Pause(cancelled)
+	s.Resume()
+	_ = s.Pause(cancelled)
+	supervisor.awaitOrder(func(o order) bool { return o.PauseNumber == 2 })
+
+	supervisor.sendEvent(event{PauseNumber: 1, Usage: &driver.Usage{Age: 1}})
+	waitUntil(t, "the event has arrived", func() bool { usage, _ := s.GetUsage(); return usage.Age == 1 })
+	if err := s.Pause(cancelled); !errors.Is(err, context.Canceled) {
+		t.Errorf("Pause = %v after the report of the first pause, expected %v", err, context.Canceled)
+	}
+	supervisor.sendEvent(event{PauseNumber: 2})
+	requireNoError(t, s.Pause(t.Context()))
+}
+
+func TestExitEventCarriesTheFinalUsage(t *testing.T) {
+	s, supervisor := connectFakeSupervisor(t, "true", time.Now())
+	expectedExit, expectedUsage := Exit{Code: 3, Failure: "reason"}, driver.Usage{Age: 3, CPUTime: 2, PeakMemoryBytes: 1}
+
+	supervisor.sendEvent(event{Exit: &expectedExit, Usage: &expectedUsage})
+
+	exit := s.Wait()
+	if usage, hasEnded := s.GetUsage(); exit != expectedExit || usage != expectedUsage || !hasEnded {
+		t.Errorf("exit = %+v, usage = %+v, hasEnded = %t, expected %+v and %+v", exit, usage, hasEnded, expectedExit, expectedUsage)
+	}
+}
+
+func TestSupervisorThatEndsWithoutExitEventIsNoSuccess(t *testing.T) {
+	for script, isHostFault := range map[string]bool{"exit 0": false, "exit 2": false, "kill -KILL $$": true} {
+		s, supervisor := connectFakeSupervisor(t, script, time.Now())
+		_, err := supervisor.control.WriteString(`{"Exit": {"Code": 0`)
+		requireNoError(t, errors.Join(err, supervisor.control.Close()))
+
+		if exit := s.Wait(); !strings.Contains(exit.Failure, "ended unexpectedly") || exit.IsHostFault != isHostFault {
+			t.Errorf("%s: exit = %+v, expected a failure with IsHostFault=%t", script, exit, isHostFault)
+		}
+	}
+}
