@@ -7,6 +7,8 @@ const (
 	clockWindow = 3_000
 	// clockTolerance is the error, in milliseconds, that is not worth waking every job for.
 	clockTolerance = 2
+	// maxLeaderDifference is the milliseconds by which two leaders' times may differ.
+	maxLeaderDifference = 1_000
 )
 
 // ledgerClock estimates a shard's ledger time as an offset from the monotonic
@@ -42,4 +44,11 @@ func (c *ledgerClock) addSample(now, ledgerTime int64) bool {
 	}
 	c.offset.Store(offset)
 	return offset != previous
+}
+
+// limitOffset discards an estimate that is far above maxOffset, which bounds the true one. The ledger's time was then set back.
+func (c *ledgerClock) limitOffset(maxOffset int64) {
+	if c.getOffset() > maxOffset+maxLeaderDifference {
+		c.hasSample = false
+	}
 }

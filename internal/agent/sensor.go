@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -23,12 +23,16 @@ const (
 	maxQueuedEvents = 1 << 19
 )
 
+var errDisplaced = errors.New("another process has the cells of this one")
+
 // sensor is the stream to the local hardware: limits in, draw and job events out.
 // It does not pass through the fault injector, because a cell that is cut off
 // from the network still senses its limits.
 type sensor struct {
 	agent  *agent
 	queued signal
+	// regained is notified when a displaced cell returns to this process.
+	regained signal
 	// requestNumber is that of the last request on the current stream.
 	requestNumber atomic.Uint64
 
@@ -38,6 +42,9 @@ type sensor struct {
 	changedCells      []*cell
 	events            []*umbrav1.JobEvent
 	droppedEventCount int
+	// displacedCells are those that another process has. While that is all of them, the stream is closed.
+	displacedCells map[*cell]bool
+	closeStream    context.CancelFunc
 	// programs holds the meters of the running programs, by cell and task ID.
 	programs map[*cell]map[uint64]*programMeter
 
@@ -48,7 +55,7 @@ type sensor struct {
 }
 
 func newSensor(a *agent) *sensor {
-	return &sensor{agent: a, queued: newSignal(), programs: map[*cell]map[uint64]*programMeter{}}
+	return &sensor{agent: a, displacedCells: map[*cell]bool{}, closeStream: func() {}, regained: newSignal(), queued: newSignal(), programs: map[*cell]map[uint64]*programMeter{}}
 }
 
 func (s *sensor) getBackplane() (address string, key []byte) {
@@ -100,6 +107,32 @@ func (s *sensor) queueEvent(event *umbrav1.JobEvent) {
 	}
 }
 
+// setDisplaced records whether another process has the cell, and reports whether that is a change.
+// A process without any cell leaves the hardware to the other one.
+func (s *sensor) setDisplaced(c *cell, isDisplaced bool) (hasChanged bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasChanged = s.displacedCells[c] != isDisplaced
+	switch {
+	case hasChanged && isDisplaced:
+		if s.displacedCells[c] = true; len(s.displacedCells) == len(s.agent.cells) {
+			s.closeStream()
+		}
+	case hasChanged:
+		delete(s.displacedCells, c)
+		s.regained.notify()
+	}
+	return hasChanged
+}
+
+// mayOpenStream reports whether the process has a cell. closeStream is called if it ceases to.
+func (s *sensor) mayOpenStream(closeStream context.CancelFunc) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closeStream = closeStream
+	return len(s.displacedCells) == 0 || len(s.displacedCells) < len(s.agent.cells)
+}
+
 func (s *sensor) run() {
 	a := s.agent
 	for failureCount := 0; ; failureCount++ {
@@ -108,7 +141,11 @@ func (s *sensor) run() {
 			failureCount = 0
 		}
 		a.logConnectionFailure(failureCount, "sensor stream ended", err)
-		if !wait.Sleep(a.ctx, computeRetryDelay(failureCount)) {
+		retry := time.NewTimer(computeRetryDelay(failureCount))
+		select {
+		case <-retry.C:
+		case <-s.regained:
+		case <-a.ctx.Done():
 			return
 		}
 	}
@@ -130,6 +167,9 @@ func (s *sensor) serveStream(service umbrav1.HardwareServiceClient) (wasAttached
 	defer sender.Wait()
 	ctx, cancel := context.WithCancel(s.agent.ctx)
 	defer cancel()
+	if !s.mayOpenStream(cancel) {
+		return false, errDisplaced
+	}
 	stream, err := service.Sense(ctx)
 	if err != nil {
 		return false, err

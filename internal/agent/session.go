@@ -38,6 +38,8 @@ const (
 	maxBatchBytes = 4 << 20
 	// registrationRetryDelay follows a refused registration.
 	registrationRetryDelay = 5 * time.Second
+	// duplicateRetryDelay replaces it while another process has the cell, which may be a dead one whose disk was replaced.
+	duplicateRetryDelay = 500 * time.Millisecond
 )
 
 var errServerSilent = errors.New("the server is silent")
@@ -181,6 +183,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	s.mutex.Lock()
 	s.reports, s.unregistered = nil, slices.Clone(s.cells)
 	s.mutex.Unlock()
+	openedAt := s.agent.getTime()
 	sender.Go(func() { s.sendRequests(ctx, stream) })
 	var joiner agentpb.UpdateJoiner
 	var specs agentpb.SpecCache
@@ -191,6 +194,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 			return "", errors.Join(context.Cause(ctx), err)
 		}
 		if response.LedgerTime != 0 {
+			s.clock.limitOffset(response.LedgerTime - openedAt)
 			if shardCellCount := int(response.ShardCellCount); !s.isConnected || shardCellCount != s.reconnector.shardCellCount {
 				s.isConnected, s.reconnector.shardCellCount = true, shardCellCount
 				extension = s.reconnector.drawTimeoutExtension()
@@ -278,6 +282,9 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 	for _, update := range response.Updates {
 		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
 			c.update(func(int64) { c.core.ApplyUpdate(update) })
+			if update.Full {
+				a.sensor.setDisplaced(c, false)
+			}
 		}
 	}
 	for _, result := range response.Results {
@@ -287,11 +294,22 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 		}
 	}
 	for _, refusal := range response.Refusals {
-		a.Logger.Error("registration refused", "cell", refusal.Cell, "error", refusal.Message)
 		if c := a.cellsByName[refusal.Cell]; c != nil {
-			a.goroutines.Go(func() { s.registerLater(ctx, c) })
+			s.applyRefusal(ctx, c, refusal)
 		}
 	}
+}
+
+func (s *session) applyRefusal(ctx context.Context, c *cell, refusal *agentpb.RegistrationRefusal) {
+	a, delay, isNew := s.agent, registrationRetryDelay, true
+	if refusal.IsDuplicate {
+		c.update(func(int64) { c.core.Relinquish() })
+		delay, isNew = duplicateRetryDelay, a.sensor.setDisplaced(c, true)
+	}
+	if isNew {
+		a.Logger.Error("registration refused", "cell", c.name, "error", refusal.Message)
+	}
+	a.goroutines.Go(func() { s.registerLater(ctx, c, delay) })
 }
 
 // applyResult advances the cell only if it still awaits the result. The update
@@ -309,8 +327,8 @@ func (c *cell) applyResult(result *agentpb.ReportResult) {
 }
 
 // registerLater repeats a registration, unless the stream of ctx ends first.
-func (s *session) registerLater(ctx context.Context, c *cell) {
-	wait.Sleep(ctx, registrationRetryDelay)
+func (s *session) registerLater(ctx context.Context, c *cell, delay time.Duration) {
+	wait.Sleep(ctx, delay)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if ctx.Err() == nil {

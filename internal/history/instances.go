@@ -123,7 +123,7 @@ func (t *taskChecker) checkCopies(source string, revision *Revision) {
 	cells, platforms := map[string]bool{}, map[string]bool{}
 	for _, holder := range checkpoint.Holders {
 		state, platform := t.run.health.getCell(holder, revision.Position)
-		if holder == source || state == CellReady || state == CellUnreachable {
+		if holder == source || state == CellReady || state == CellUnreachable || state == CellQuarantined {
 			cells[holder], platforms[platform] = true, true
 		}
 		verified := t.findEvent(JobCopyVerified, holder, checkpoint.Version)

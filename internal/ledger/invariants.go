@@ -33,7 +33,7 @@ var (
 // checkRecords checks each record against its predecessor, before the change is installed.
 func (s *State) checkRecords(change *Change) error {
 	transaction := change.Transaction
-	if transaction.Sequence != s.sequence+1 || transaction.Time < s.time {
+	if transaction.Sequence != s.sequence+1 || transaction.Time < s.time && !s.mayRewindTime(transaction) {
 		return fmt.Errorf("sequence=%d time=%d after sequence=%d time=%d: %w",
 			transaction.Sequence, transaction.Time, s.sequence, s.time, ErrOutOfOrder)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/store"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -138,7 +139,9 @@ func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []
 			return nil, err
 		}
 		change.Encoded = chunk[index]
-		c.planner.Observe(change)
+		if c.planner.Observe(change); transaction.RewindsTime {
+			c.planner = planner.New(c.state)
+		}
 		c.finished.add(transaction)
 		changes = append(changes, change)
 	}

@@ -160,6 +160,7 @@ func (c *Core) Step() error {
 	}
 	c.flushPublisher()
 	if c.isLeader() {
+		c.rewindIfAhead()
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
 		}
@@ -251,9 +252,7 @@ func (c *Core) handleEvent(event consensus.Event) error {
 		if event.Ready {
 			c.leadership.Term = event.Term
 			c.pipeline.proposer = &proposer{log: c.log, term: event.Term, isUpgraded: c.isUpgraded}
-			c.planner.SetExecutor(c.executor)
-			c.planner.BecomeLeader(c.getTime())
-			c.firstTickTime = c.getTime() + firstTickDelay
+			c.startPlanner()
 		}
 	case consensus.EventRead:
 		c.pipeline.confirmedTicket = event.Ticket

@@ -237,12 +237,14 @@ func TestReadWithoutQuorumTimesOut(t *testing.T) {
 	}
 }
 
-func TestLedgerTimeNeverDecreases(t *testing.T) {
-	f, _ := newLeader(t, 1)
-	f.log.now -= 3_600_000
-	answer := f.submit(makeSubmit("a", "x"))
-	if f.settle(); answer.results[0].Task.GetSubmittedAt() != startTime {
-		t.Errorf("result = %v, expected a submission at %d", answer.results, startTime)
+func TestLedgerTimeWaitsForSmallStepBackAndFollowsLargeOne(t *testing.T) {
+	for step, expected := range map[int64]int64{maxLedgerLead: startTime, 3_600_000: startTime - 3_600_000} {
+		f, _ := newLeader(t, 1)
+		f.log.now = startTime - step
+		answer := f.submit(makeSubmit("a", "x"))
+		if f.settle(); answer.results[0].Task.GetSubmittedAt() != expected {
+			t.Errorf("result after a step of %d ms = %v, expected a submission at %d", -step, answer.results, expected)
+		}
 	}
 }
 

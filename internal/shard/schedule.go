@@ -48,7 +48,7 @@ func addChangeToSchedules(change *ledger.Change, getUpdate func(cellName string)
 func isVisibleToAgent(old, cell *ledgerpb.Cell) bool {
 	return old == nil || cell.Deleted || old.Liveness != cell.Liveness || old.Incarnation != cell.Incarnation ||
 		old.Reconciliation != cell.Reconciliation || ledger.IsEvacuating(old) != ledger.IsEvacuating(cell) ||
-		old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
+		ledger.HasDiskFault(old) != ledger.HasDiskFault(cell) || old.Agent != cell.Agent && !proto.Equal(old.Agent, cell.Agent)
 }
 
 // getScheduledCells returns the cell and the move target of a started task. Either may be empty.

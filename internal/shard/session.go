@@ -86,10 +86,10 @@ func (c *Core) CloseSession(session *Session) {
 }
 
 // RefuseRegistration tells the agent that it may not register the cell.
-func (c *Core) RefuseRegistration(session *Session, cellName, message string) {
+func (c *Core) RefuseRegistration(session *Session, refusal *agentpb.RegistrationRefusal) {
 	c.addPublisherJob(0, func(p *publisher) {
 		response := p.getPending(session)
-		response.Refusals = append(response.Refusals, &agentpb.RegistrationRefusal{Cell: cellName, Message: message})
+		response.Refusals = append(response.Refusals, refusal)
 	})
 }
 
@@ -144,7 +144,9 @@ func (c *Core) newRegistrationCall(session *Session, registrations []*ledgerpb.R
 	call := newCall(commands, nil, func(results []*ledgerpb.Result, _ error) {
 		for index, result := range results {
 			if result.Refusal != ledgerpb.Refusal_REFUSAL_NONE {
-				c.RefuseRegistration(session, registrations[index].Cell, result.Message)
+				c.RefuseRegistration(session, &agentpb.RegistrationRefusal{
+					Cell: registrations[index].Cell, Message: result.Message, IsDuplicate: result.Refusal == ledgerpb.Refusal_REFUSAL_CONFLICT,
+				})
 			}
 		}
 	})

@@ -68,7 +68,7 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 			handleRequest := r.core.prepareSessionRequest(session, request)
 			err = r.post(ctx, func() {
 				for _, refusal := range refusals {
-					r.core.RefuseRegistration(session, refusal.Cell, refusal.Message)
+					r.core.RefuseRegistration(session, refusal)
 				}
 				handleRequest()
 			})

@@ -19,9 +19,10 @@ type hardwareService struct {
 	simulator *Simulator
 }
 
-// session is one Sense stream. Simulator.mutex guards it. When two sessions
-// attach the same cell, the later one takes it over.
+// session is one Sense stream. Simulator.mutex guards it. A cell stays with one
+// process until its stream ends, and only a later stream of that process takes it over.
 type session struct {
+	bootID          uint64
 	cellIndexByName map[string]int
 	changedCells    map[int]struct{}
 	changed         signal
@@ -100,6 +101,14 @@ func (s *Simulator) applySenseRequest(ctx context.Context, session *session, req
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()
+	for _, cellIndex := range attachedIndexes {
+		if cell := &s.cells[cellIndex]; cell.session != nil && cell.session.bootID != request.BootId {
+			return status.Errorf(codes.AlreadyExists, "cell %q is attached to another agent, at %s", cell.name, cell.transferAddress)
+		}
+	}
+	if len(attachedIndexes) > 0 {
+		session.bootID = request.BootId
+	}
 	for i, cellIndex := range attachedIndexes {
 		session.cellIndexByName[s.cells[cellIndex].name] = cellIndex
 		session.changedCells[cellIndex] = struct{}{}

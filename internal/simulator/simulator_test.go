@@ -415,3 +415,23 @@ func BenchmarkFleetCut(b *testing.B) {
 		})
 	}
 }
+
+func TestSecondProcessCannotTakeAttachedCell(t *testing.T) {
+	rig := startRig(t, nil)
+	first, _ := rig.attachCell(t, "p0-c0", "first:1")
+	attachSecond := func() error {
+		stream, err := rig.hardware.Sense(rig.ctx)
+		requireNoError(t, err)
+		requireNoError(t, stream.Send(&umbrav1.SenseRequest{BootId: 2, Attachments: []*umbrav1.CellAttachment{{Cell: "p0-c0"}}}))
+		_, err = stream.Recv()
+		return err
+	}
+	if err := attachSecond(); status.Code(err) != codes.AlreadyExists {
+		t.Fatalf("error of a second process = %v, expected %v", err, codes.AlreadyExists)
+	}
+	requireNoError(t, first.CloseSend())
+	for err := error(nil); err == nil; {
+		_, err = first.Recv()
+	}
+	requireNoError(t, attachSecond())
+}
