@@ -63,7 +63,7 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		FinishedAt:         block.convertTime(task.FinishedAt),
 		Reservation:        block.convertSegments(task.Reservation),
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
-		CheckpointInterval: toDuration(task.CheckpointInterval),
+		CheckpointInterval: toDuration(ledger.GetCheckpointPeriod(task)),
 		CheckpointMode:     ledger.GetCheckpointMode(task.Spec),
 		MoveCount:          task.MoveCount,
 		FailedAttempts:     task.FailedAttempts,

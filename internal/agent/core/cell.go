@@ -60,7 +60,8 @@ type Cell struct {
 
 	lastReportNumber uint64
 	// reporters maps a report's number to the job that awaits its result.
-	reporters map[uint64]*job
+	reporters     map[uint64]*job
+	commitLimiter commitLimiter
 
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
@@ -78,7 +79,7 @@ type Cell struct {
 
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
 func NewCell(config Config, effects Effects) *Cell {
-	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}}
+	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}, commitLimiter: commitLimiter{}}
 	c.store.scrubAt, c.store.retryAt, c.disk.probeAt = Never, Never, Never
 	for _, id := range config.StoredObjects {
 		c.getObject(id).isStored = true

@@ -44,11 +44,15 @@ func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (ticket uint64) {
 	return j.requestTicket
 }
 
+// scheduleNextCheckpoint schedules a periodic checkpoint after the instance's first.
+func (j *job) scheduleNextCheckpoint(now int64) {
+	j.scheduleCheckpoint(now, ledger.GetCheckpointPeriod(j.task), 8)
+}
+
 // scheduleCheckpoint sets the next periodic checkpoint early by a pseudorandom
 // part of the interval, up to 1/jitterDivisor.
-func (j *job) scheduleCheckpoint(now, jitterDivisor int64) {
+func (j *job) scheduleCheckpoint(now, interval, jitterDivisor int64) {
 	const goldenRatio = 0x9e3779b97f4a7c15
-	interval := j.task.CheckpointInterval
 	fraction := int64((j.id*goldenRatio + j.lastSequence) * goldenRatio >> 54)
 	j.checkpointAt = now + interval - interval/jitterDivisor*fraction>>10
 }
@@ -103,7 +107,7 @@ func (c *Cell) chooseCommit(j *job) {
 	switch {
 	case j.move != nil && (j.move.isAdmitted || j.hasMadeLastRequest()):
 	case isRequested && j.commit == nil:
-		j.commit = &commit{purpose: PurposeRequested}
+		c.beginCheckpoint(j, PurposeRequested)
 	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():
 		// The periodic transfer is held back, and the job must not wait behind it.
 		c.dropCommit(j)
@@ -111,10 +115,10 @@ func (c *Cell) chooseCommit(j *job) {
 	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
 	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) || !c.isDue(j, j.checkpointAt):
 	case j.workDone == j.capturedWork:
-		j.scheduleCheckpoint(c.now, 8)
+		j.scheduleNextCheckpoint(c.now)
 		j.wakeBy(j.checkpointAt)
 	default:
-		j.commit = &commit{purpose: PurposePeriodic}
+		c.beginCheckpoint(j, PurposePeriodic)
 	}
 }
 
@@ -140,7 +144,7 @@ func (c *Cell) startCapture(j *job) {
 	if j.exit != nil {
 		k.workDone = j.exit.WorkDone
 	}
-	j.scheduleCheckpoint(c.now, 8)
+	j.scheduleNextCheckpoint(c.now)
 	if record == nil {
 		c.completeCapture(j, Result{Content: k.content})
 		return

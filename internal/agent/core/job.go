@@ -75,6 +75,9 @@ type instance struct {
 	requestTicket, answeredTicket uint64
 	// isWaiting tells whether a checkpoint request has been unanswered since workTime.
 	isWaiting bool
+	// If hasCommitSlot, the next checkpoint may begin at commitSlotAt.
+	commitSlotAt                      int64
+	hasCommitSlot, hasBegunCheckpoint bool
 
 	commit *commit
 	report pendingReport
@@ -224,7 +227,7 @@ func (c *Cell) startInstance(j *job) {
 func (c *Cell) runInstance(j *job, restored *ledgerpb.Content) {
 	j.phase, j.retry = phaseRunning, backoff{}
 	// The first checkpoints of jobs that start together are spread over half an interval.
-	j.scheduleCheckpoint(c.now, 2)
+	j.scheduleCheckpoint(c.now, j.task.CheckpointInterval, 2)
 	c.recordEvent(j, &umbrav1.JobEvent{
 		Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STARTED, CheckpointVersion: restored.GetSequence(), StateDigest: restored.GetStateTree(),
 	})
