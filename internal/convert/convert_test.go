@@ -103,6 +103,17 @@ func TestToLedgerSpecFillsDefaults(t *testing.T) {
 	}
 }
 
+func TestProgramMayOverrunOnlyWithoutMaxDuration(t *testing.T) {
+	for _, maxDuration := range []*durationpb.Duration{nil, newSpec().Duration, durationpb.New(time.Hour)} {
+		request := setExec(newSpec(), "true")
+		request.MaxDuration = maxDuration
+		converted, err := ToLedgerSpec(request)
+		if err != nil || converted.MayOverrun != (maxDuration == nil) || !proto.Equal(ToAPISpec(converted).MaxDuration, maxDuration) {
+			t.Errorf("spec for max_duration=%v is %v, error = %v", maxDuration, converted, err)
+		}
+	}
+}
+
 // FuzzSpec checks that an accepted spec cannot overflow, and that the spec which the API returns is an identical retry.
 func FuzzSpec(f *testing.F) {
 	elaborate := setExec(newSpec(), "sh", "-c", "true")

@@ -83,7 +83,9 @@ func (c *Checker) convertTimes(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec)
 	if converted.Duration == 0 {
 		c.Fail("spec.duration", "is required, and must be positive")
 	}
-	converted.MaxDuration = cmp.Or(c.ConvertDuration("spec.max_duration", spec.MaxDuration, MaxDuration), converted.Duration)
+	maxDuration := c.ConvertDuration("spec.max_duration", spec.MaxDuration, MaxDuration)
+	converted.MaxDuration = cmp.Or(maxDuration, converted.Duration)
+	converted.MayOverrun = maxDuration == 0 && spec.GetExec() != nil
 	if converted.MaxDuration < converted.Duration {
 		c.Fail("spec.max_duration", "is %s, which is less than duration=%s", spec.MaxDuration.AsDuration(), spec.Duration.AsDuration())
 	}
@@ -217,7 +219,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		StopGracePeriod:    toDuration(spec.StopGracePeriod),
 		ForbidSuspension:   spec.ForbidSuspension,
 	}
-	if spec.MaxDuration != spec.Duration {
+	if spec.MaxDuration != spec.Duration || spec.Exec != nil && !spec.MayOverrun {
 		converted.MaxDuration = toDuration(spec.MaxDuration)
 	}
 	for _, input := range spec.Inputs {

@@ -12,7 +12,15 @@ import (
 // IsSameSpec reports whether a submission of submitted repeats the one that created stored.
 // A server of 0.1.0 may have converted either of them.
 func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
-	return proto.Equal(stored, submitted) || proto.Equal(normalizeSpec(stored), normalizeSpec(submitted))
+	if proto.Equal(stored, submitted) {
+		return true
+	}
+	normalizedStored, normalizedSubmitted := normalizeSpec(stored), normalizeSpec(submitted)
+	if stored.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED || submitted.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED {
+		// 0.1.0 did not record whether max_duration was omitted or equal to duration.
+		normalizedStored.MayOverrun = normalizedSubmitted.MayOverrun
+	}
+	return proto.Equal(normalizedStored, normalizedSubmitted)
 }
 
 // normalizeSpec returns a copy of spec as this release would have converted its request.

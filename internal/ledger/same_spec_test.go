@@ -29,3 +29,18 @@ func TestRetryMatchesASpecWithoutAResolvedMode(t *testing.T) {
 		}
 	}
 }
+
+func TestRetryWithoutMaxDurationMatchesOnlyASpecThatMayHaveHadNone(t *testing.T) {
+	const explicit = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	exec := &umbrav1.ExecJob{Command: []string{"true"}}
+	submitted := &ledgerpb.Spec{Exec: exec, CheckpointMode: explicit, Duration: 5, MaxDuration: 5, MayOverrun: true}
+	for stored, expected := range map[*ledgerpb.Spec]bool{
+		{Exec: exec, Duration: 5, MaxDuration: 5}:                           true,
+		{Exec: exec, Duration: 5, MaxDuration: 9}:                           false,
+		{Exec: exec, Duration: 5, MaxDuration: 5, CheckpointMode: explicit}: false,
+	} {
+		if actual := ledger.IsSameSpec(stored, submitted); actual != expected {
+			t.Errorf("IsSameSpec of %v = %t, expected %t", stored, actual, expected)
+		}
+	}
+}

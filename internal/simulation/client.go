@@ -128,6 +128,11 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	if w.DrawPercent(30) {
 		spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
 		spec.MaxDuration *= world.DrawOne[int64](w.World, 1, 2)
+		spec.MayOverrun = spec.MaxDuration == spec.Duration && w.DrawPercent(80)
+		spec.CheckpointMode = world.DrawOne(w.World, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC)
+		if w.DrawPercent(40) {
+			spec.StopSignal, spec.StopGracePeriod = "SIGTERM", world.DrawOne[int64](w.World, 300, 2_000)
+		}
 	}
 	return spec
 }

@@ -50,7 +50,7 @@ func (a *agent) runPrograms() {
 			continue
 		}
 		job.runTime += time.Duration(job.share * float64(programInterval))
-		neededPercent := [...]int64{50, 90, 130}[task.Id%3]
+		neededPercent := [...]int64{50, 90, 130, 300}[task.Id%4]
 		switch isFailing := w.DrawPercent(2); {
 		case isFailing:
 			job.hasExited = true

@@ -52,7 +52,7 @@ func Fields() []Field {
 			newSetter(units.ParseWatts, func(t *Task, watts float64) { t.Spec.HeatWatts = &watts })},
 		{"duration", nil, Scalar, "`duration` at full draw, such as 90m",
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.Duration = duration })},
-		{"max-duration", nil, Scalar, "`duration` up to which an overrunning job is extended",
+		{"max-duration", nil, Scalar, "`duration` after which the job fails; without it, an overrun continues on spare capacity",
 			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.MaxDuration = duration })},
 		{"deadline", nil, Scalar, "`time` by which the job must finish: 6h from now, or 2027-01-07T18:00:00Z",
 			func(t *Task, values []string) error {

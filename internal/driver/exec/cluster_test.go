@@ -247,14 +247,18 @@ func testManyOutputs(t jobTest) {
 }
 
 func testOverrun(t jobTest) {
-	for requestID, script := range map[string]string{"extended": "sleep 2", "endless": "echo started; sleep 600"} {
+	for requestID, script := range map[string]string{"extended": "sleep 2", "unlimited": "sleep 4", "endless": "echo started; sleep 600"} {
 		spec := newScriptSpec(script)
 		spec.Duration, spec.MaxDuration = durationpb.New(500*time.Millisecond), durationpb.New(time.Minute)
-		if requestID == "endless" {
+		switch requestID {
+		case "endless":
 			spec.MaxDuration = durationpb.New(2 * time.Second)
+		case "unlimited":
+			spec.MaxDuration = nil
 		}
 		t.submit(requestID, spec)
 	}
+	t.waitForState("unlimited", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 	if task := t.waitForState("extended", umbrav1.TaskState_TASK_STATE_SUCCEEDED); task.EnergyWattHours*3600 < 100 {
 		t.Errorf("energy_watt_hours = %v, expected more than one second at 100 W", task.EnergyWattHours)
 	}
