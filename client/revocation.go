@@ -113,23 +113,28 @@ func (r *revocationChecker) waitUntilReady(ctx context.Context) error {
 	}
 }
 
-// refreshLists asks every endpoint for its list, repeatedly, until ctx ends.
+// refreshLists asks every endpoint for its list, repeatedly, until ctx ends. It asks again sooner if no majority answered.
 func (r *revocationChecker) refreshLists(ctx context.Context, endpoints []*endpoint) {
 	markReady := sync.OnceFunc(func() { close(r.ready) })
+	majorityCount := int64(len(endpoints)/2 + 1)
 	for {
 		var answerCount atomic.Int64
 		var calls sync.WaitGroup
 		for _, server := range endpoints {
 			calls.Go(func() {
-				if r.fetchList(ctx, server) && answerCount.Add(1) > int64(len(endpoints)/2) {
+				if r.fetchList(ctx, server) && answerCount.Add(1) == majorityCount {
 					time.AfterFunc(minorityTimeout, markReady)
 				}
 			})
 		}
 		calls.Wait()
 		markReady()
+		delay := revocationRefreshInterval
+		if answerCount.Load() < majorityCount {
+			delay = revocationTimeout
+		}
 		select {
-		case <-time.After(revocationRefreshInterval):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return
 		}

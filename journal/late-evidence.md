@@ -12,6 +12,8 @@ An agent keeps its events and sends them after it has reconnected, but the recor
 A cell sends its events in order. If it has sent a later one, the missing event is a real gap, and the checker reports the violation. If it has sent
 nothing later after 30 s, the history is incomplete. That fails the run too, but names the cause.
 
+With the simulator stopped for 7 s across the end of a benchmark of 589 tasks, 0.1.0 reported 162 `stale_commit` findings, and this recorder none (one run each).
+
 ## Real programs
 
 Synthetic jobs keep consistent state at every instant, so no fault run could see a job that resumed from half-written files. The programs in

@@ -85,4 +85,4 @@ To test that, 100 platforms rose 1 ms apart, each with a booked task, and one st
 | 0.9 ms after one | A rise is rounded up | 0 of 4 |
 
 Dating changes back sooner would have hidden the finding, but the ledger would still have counted on power before its publisher's time.
-The server now gives each millisecond its lowest published limit. The history of the original run was not kept, so its cause is inferred.
+The server now gives each millisecond its lowest published limit. The history of the original run was not examined, so its cause is inferred.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (
@@ -161,7 +159,9 @@ func (w *Writer) WaitForEvidence(ctx context.Context, endTime time.Duration) err
 		if len(lateCells) == 0 {
 			return nil
 		}
-		if !wait.Sleep(ctx, evidencePollInterval) {
+		select {
+		case <-time.After(evidencePollInterval):
+		case <-ctx.Done():
 			return fmt.Errorf("job events of %d cells, such as %s, did not arrive from the simulator within %v", len(lateCells), lateCells[0], evidenceTimeout)
 		}
 	}

@@ -61,19 +61,21 @@ class RevocationChecker:
         with self._refresh_lock:
             # Only another server can report a revocation.
             if len(self._addresses) > 1 and time.monotonic() >= self._expiry_time:
-                self._refresh_lists()
-                self._expiry_time = time.monotonic() + REFRESH_SECONDS
+                validity_seconds = REFRESH_SECONDS if self._refresh_lists() else FETCH_TIMEOUT_SECONDS
+                self._expiry_time = time.monotonic() + validity_seconds
         return is_revoked(self._lists.copy(), server)
 
-    def _refresh_lists(self) -> None:
+    def _refresh_lists(self) -> bool:
+        """Report whether a majority of the servers answered."""
         results: SimpleQueue[bool] = SimpleQueue()
         for address in self._addresses:
             threading.Thread(target=lambda to: results.put(self._fetch_list(to)), args=[address], daemon=True).start()
-        answer_count = 0
+        answer_count, majority_count = 0, len(self._addresses) // 2 + 1
         with suppress(Empty):
             for _ in self._addresses:
-                has_majority = answer_count > len(self._addresses) // 2
+                has_majority = answer_count >= majority_count
                 answer_count += results.get(timeout=MINORITY_TIMEOUT_SECONDS if has_majority else FETCH_TIMEOUT_SECONDS)
+        return answer_count >= majority_count
 
     def _fetch_list(self, address: str) -> bool:
         """Report whether the server answered. The request has no token."""
