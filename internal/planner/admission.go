@@ -204,6 +204,8 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 	case isAwaitingApproval(task):
 		task.Decision = proto.CloneOf(task.Decision)
 		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
+	case ledger.IsStarted(task) && !p.custodian.isConnected(task.Cell):
+		p.custodian.explainSilence(now, task)
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
 		isAsRequested := isAsRequested(now, task, appendGrants(nil, task.Reservation, now))
 		decideWithCause(now, task, p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
@@ -260,6 +262,10 @@ func (p *Planner) cancelTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result 
 		return refusal
 	}
 	task := copyTask(old)
+	if ledger.IsStarted(task) && !p.custodian.isConnected(task.Cell) {
+		// The cell may be dead, so the job is billed only until its last heartbeat to this leader.
+		replaceProfile(p.custodian.heartbeats[task.Cell], task, nil)
+	}
 	finishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
 	return p.commitResult(p.newTransaction(now, task), &ledgerpb.Result{Task: task})
 }

@@ -43,6 +43,17 @@ func (c *custodian) recoverSilentCell(now int64, cell *ledger.Cell) {
 	}
 }
 
+// explainSilence gives task, an uncommitted record of a job on a silent cell, that reason under its present outcome and window.
+func (c *custodian) explainSilence(now int64, task *ledgerpb.Task) {
+	committed := task.Decision
+	decision := addDecision(now, task, committed.Outcome, cause{reason: umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE})
+	decision.Cell, decision.Changes = task.Cell, committed.Changes
+	decision.WindowStart, decision.WindowEnd, decision.WindowReserved = committed.WindowStart, committed.WindowEnd, committed.WindowReserved
+	if !c.findPlatformOf(task.Cell).isReachable {
+		decision.SilentPlatform = c.state.Cell(task.Cell).Record.Platform
+	}
+}
+
 // recoverDueTasks reads the cell's tasks once for each outage, since an unreachable cell gains none.
 func (c *custodian) recoverDueTasks(now int64, cell *ledger.Cell) {
 	pending, isListed := c.recoveries[cell.Name]

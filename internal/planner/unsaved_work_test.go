@@ -217,6 +217,20 @@ func (s *testShard) advanceHearing(duration int64, cells ...string) {
 	}
 }
 
+func TestJobOnSilentPlatformIsExplainedAndBilledUntilLastHeartbeat(t *testing.T) {
+	s := newTestShard(t, 3, 1)
+	s.submit("a", 1500, 35*second, 100*second, asProgram, onCell("p2-c0"))
+	s.advance(2 * second)
+	for range 2 {
+		s.advanceHearing(20*second, "p0-c0", "p1-c0")
+		decision := s.execute(&pb.Command{Kind: &pb.Command_Explain{Explain: newKey("a")}}).Task.Decision
+		expectEqual(t, "reason", decision.Reason, umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE)
+		expectEqual(t, "silent platform", decision.SilentPlatform, "p2")
+	}
+	s.cancel("a")
+	expectEqual(t, "billed time", getBilledTime(s.tasks["a"]), 2*second)
+}
+
 func TestPreemptionCommitsOnlyWithItsMove(t *testing.T) {
 	s := newTestShard(t, 2, 3)
 	s.submit("critical", 1500, 10*minute, 12*minute, asCritical, onCell("p0-c0"), func(spec *pb.Spec) { spec.StateBytes = 1000 })
