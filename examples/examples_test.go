@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	execdriver "github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
 const moveCount = 3
@@ -36,9 +37,8 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T) testCluster {
-	if _, err := execdriver.New(execdriver.Config{}); err != nil {
-		t.Skip(err)
-	}
+	_, sandboxErr := execdriver.New(execdriver.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
 	return testCluster{clustertest.Start(t, devcluster.NewShape(2, 3)), t}
 }
 

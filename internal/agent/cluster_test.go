@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/history"
+	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
 func mustSucceed(t *testing.T, err error) {
@@ -114,9 +115,8 @@ func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
 
 func TestProgramsStopWithoutSensorAndResumeOnlyWithIt(t *testing.T) {
 	t.Parallel()
-	if _, err := exec.New(exec.Config{}); err != nil {
-		t.Skip(err)
-	}
+	_, sandboxErr := exec.New(exec.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
 	cluster := clustertest.Start(t, devcluster.NewShape(2, 1))
 	platforms := [...]string{"p0", "p1"}
 	for _, platform := range platforms {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 func TestProgramIsMeteredOnlyForTimeUnderItsPresentGrant(t *testing.T) {
@@ -16,5 +17,37 @@ func TestProgramIsMeteredOnlyForTimeUnderItsPresentGrant(t *testing.T) {
 		if meter.addUsage(driver.Usage{Age: step.age * time.Second, CPUTime: step.cpuTime * time.Second}); meter.millicores != step.expected {
 			t.Errorf("at %d s: millicores = %d, expected %d", step.age, meter.millicores, step.expected)
 		}
+	}
+}
+
+type fakeProgram struct {
+	driver.Instance
+	coreLimit float64
+	usage     driver.Usage
+	hasEnded  bool
+}
+
+func (p *fakeProgram) SetCoreLimit(coreCount float64) { p.coreLimit = coreCount }
+func (p *fakeProgram) GetUsage() (driver.Usage, bool) { return p.usage, p.hasEnded }
+
+func TestSensorIsToldWhatAProgramUsesUntilItEnds(t *testing.T) {
+	a, program := &agent{}, &fakeProgram{}
+	a.sensor = newSensor(a)
+	c := &cell{agent: a}
+	c.holdToGrant(&workspace{instance: program, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 30_000}}}}, 0.5)
+	if program.coreLimit != 2 {
+		t.Errorf("core limit = %g for 15 W, expected 2", program.coreLimit)
+	}
+
+	for _, program.usage = range []driver.Usage{{Age: time.Second}, {Age: time.Second + cpuWindow, CPUTime: 3 * cpuWindow}} {
+		a.sensor.meterPrograms()
+	}
+	if loads := a.sensor.listProgramLoads(c); !c.isDrawPending || len(loads) != 1 || loads[0].Millicores != 3000 || loads[0].GrantedMilliwatts != 15_000 {
+		t.Errorf("loads = %v, isDrawPending = %t, expected 3 cores under 15 W", loads, c.isDrawPending)
+	}
+
+	program.hasEnded, c.isDrawPending = true, false
+	if a.sensor.meterPrograms(); !c.isDrawPending || len(a.sensor.programs) > 0 {
+		t.Errorf("programs = %v, isDrawPending = %t after the end, expected none and a new draw", a.sensor.programs, c.isDrawPending)
 	}
 }

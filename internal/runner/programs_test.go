@@ -21,6 +21,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/history"
+	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -176,9 +177,8 @@ func downloadProgramOutput(ctx context.Context, t *testing.T, operator *client.C
 
 // compareWithUndisturbedRun requires each program to give its undisturbed output, and the faults to have interrupted it at least once.
 func (r programRun) compareWithUndisturbedRun(t *testing.T) {
-	if _, err := exec.New(exec.Config{}); err != nil {
-		t.Skip(err)
-	}
+	_, sandboxErr := exec.New(exec.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
 	if _, err := os.Stat(pythonPath); err != nil {
 		t.Skip(err)
 	}

@@ -9,7 +9,8 @@
 // lists exactly the job's processes, and the kernel kills them all when it exits.
 // It exits when its control socket closes, so a job never outlives its agent.
 //
-// The supervisor stops the job with ptrace, and polls its memory and storage.
-// Where a cgroup is delegated to the caller, the kernel also bounds the memory
-// between two polls.
+// The supervisor stops the job with ptrace, and polls its CPU time, memory and
+// storage. The job runs under SCHED_IDLE, so it cannot keep the supervisor or the
+// agent from a CPU. Where a cgroup is delegated to the caller, the kernel also
+// bounds the memory between two polls.
 package sandbox

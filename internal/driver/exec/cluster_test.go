@@ -22,13 +22,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
 // TestJobsOnCluster runs its cases one after another, because some disturb a cell.
 func TestJobsOnCluster(t *testing.T) {
-	if _, err := exec.New(exec.Config{}); err != nil {
-		t.Skip(err)
-	}
+	_, sandboxErr := exec.New(exec.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
 	cluster := clustertest.Start(t, devcluster.NewShape(2, 3))
 	for _, test := range []struct {
 		name string
@@ -47,6 +47,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"undeclared job gives the result of an undisturbed run", testUndeclaredModeAfterMove},
 		{"automatic job keeps its state and its staged outputs", testAutomaticModeAfterMove},
 		{"signalled job saves before its move", testStopSignal},
+		{"busy job is held to its reservation", testCoreLimit},
 		{"cancelled job keeps its logs", testCancelledLogs},
 		{"logs continue after the agent is killed", testAgentRestart},
 		{"upload survives the loss of its cell and its server", testUploadFailover},
@@ -370,4 +371,20 @@ func testUploadFailover(t jobTest) {
 	_, err = t.cluster.Tenant.DownloadArtifact(t.Context(), "", "failover", path, nil)
 	t.requireNoError(err)
 	t.requireFile(path, content)
+}
+
+// At 7.5 W a core, 1.5 W pay for 1 s of CPU time in 5 s.
+func testCoreLimit(t jobTest) {
+	spec := newScriptSpec(`start=$(date +%s%N)
+		for loop in 1 2 3 4; do
+			while read -r nanoseconds rest < /proc/self/schedstat && [ $nanoseconds -lt 250000000 ]; do :; done &
+		done
+		wait; echo $((($(date +%s%N) - start) / 1000000))`)
+	spec.PowerWatts = 1.5
+	t.submit("busy", spec)
+	t.waitForState("busy", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	var milliseconds int
+	if _, err := fmt.Sscan(t.readLogs("busy", false), &milliseconds); err != nil || milliseconds < 4000 {
+		t.Errorf("1 s of CPU time took %d ms (error %v), expected about 5000", milliseconds, err)
+	}
 }
