@@ -22,10 +22,10 @@ func (r *run) addCell(index int) {
 	r.publishRepeatedly(added)
 }
 
-// publishRepeatedly publishes the cell's telemetry now, and whenever its forecast changes.
+// publishRepeatedly publishes the cell's telemetry now, and whenever its forecast changes or its limits rise.
 func (r *run) publishRepeatedly(cell *cell) {
 	r.publish(cell)
-	if next := toLedgerTime(r.model.GetNextForecastTime(cell.index, r.getElapsed())); next != planner.Never {
+	if next := toLedgerTime(r.model.GetNextPublicationTime(cell.index, r.getElapsed())); next != planner.Never {
 		r.schedule(next, func() { r.publishRepeatedly(cell) })
 	}
 }

@@ -111,33 +111,20 @@ func waitlistTask(now int64, task *ledgerpb.Task, outlook outlook) {
 // rejectInfeasible rejects task, a new record, if not even an empty fleet could finish it.
 func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 	spec := task.Spec
-	var buffer [4]*pool
-	best, cellCount := rating{}, 0
-	for _, pool := range p.fleet.listPools(spec, buffer[:0]) {
-		best, cellCount = best.include(pool.getRating()), cellCount+len(pool.members)
-	}
-	if cellCount == 0 && len(spec.Platforms) > 0 {
+	best := p.fleet.getBestRating(now, spec)
+	if best == (timeline.Load{}) && len(spec.Platforms) > 0 {
 		rejectTask(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
 		return true
 	}
-	power := spec.Power
-	if cellCount > 0 {
-		if power = min(power, best.load.Power); spec.Heat > best.load.Heat {
-			power = min(power, timeline.MulDiv(spec.Power, best.load.Heat, spec.Heat))
-		}
-		if why, isExceeded := checkRating(spec, best); isExceeded || power < spec.MinPower {
-			if decision := rejectTask(now, task, why); power < spec.MinPower {
-				decision.SuggestedPower = power
-			}
-			return true
-		}
+	if rejectAboveRating(now, task, best) {
+		return true
 	}
 	if why, isExceeded := p.checkQuotaSize(task); isExceeded {
 		rejectTask(now, task, why)
 		return true
 	}
 	start := max(now, spec.EarliestStart)
-	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, power)) + getPaddingTime(spec) + minFinishMargin
+	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, max(spec.MinPower, computeRatedPower(spec, best)))) + getPaddingTime(task) + minFinishMargin
 	if start+neededTime > spec.Deadline {
 		why := cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start)}
 		rejectTask(now, task, why).SuggestedDeadline = start + neededTime + RejectionMargin
@@ -146,19 +133,41 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 	return false
 }
 
-// checkRating returns the first resource of which spec needs more than best.
-func checkRating(spec *ledgerpb.Spec, best rating) (cause, bool) {
-	const reason = umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY
-	minLoad := getMinLoad(spec)
-	switch {
-	case minLoad.Power > best.load.Power:
-		return cause{reason, umbrav1.Resource_RESOURCE_POWER, minLoad.Power, best.load.Power}, true
-	case spec.MemoryBytes > best.memory:
-		return cause{reason, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, best.memory}, true
-	case computeReservedBytes(spec) > best.storage:
-		return cause{reason, umbrav1.Resource_RESOURCE_STORAGE, computeReservedBytes(spec), best.storage}, true
+// rejectOversized rejects task, a new record, if it exceeds the rating of every cell that it may use.
+func (p *Planner) rejectOversized(now int64, task *ledgerpb.Task) bool {
+	return rejectAboveRating(now, task, p.fleet.getBestRating(now, task.Spec))
+}
+
+// rejectAboveRating is rejectOversized for the rating best, which is zero if there is no cell.
+func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool {
+	spec := task.Spec
+	why, isExceeded := toCause(getMinRequirement(spec).FindShortfall(best))
+	if !isExceeded || best == (timeline.Load{}) {
+		return false
 	}
-	return cause{reason, umbrav1.Resource_RESOURCE_HEAT, minLoad.Heat, best.load.Heat}, minLoad.Heat > best.load.Heat
+	decision := rejectTask(now, task, why.withReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
+	if power := computeRatedPower(spec, best); power < spec.MinPower {
+		decision.SuggestedPower = power
+	}
+	return true
+}
+
+// getMinRequirement returns what the job needs of one cell at its lowest power.
+func getMinRequirement(spec *ledgerpb.Spec) timeline.Load {
+	requirement := getMinLoad(spec).Plus(ledger.GetInstanceFootprint(spec))
+	requirement.Storage = ledger.ComputeReservedBytes(spec)
+	return requirement
+}
+
+// computeRatedPower returns the most power that the job can draw on a cell with the rating best, which is zero if there is no cell.
+func computeRatedPower(spec *ledgerpb.Spec, best timeline.Load) int64 {
+	switch {
+	case best == (timeline.Load{}):
+		return spec.Power
+	case spec.Heat > best.Heat:
+		return min(best.Power, timeline.MulDiv(spec.Power, best.Heat, spec.Heat))
+	}
+	return min(best.Power, spec.Power)
 }
 
 // checkQuotaSize returns the limit that the task exceeds by itself, if any.
@@ -232,9 +241,9 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 	}
 	start := max(now, spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		free := cell.Timeline.MinimumFree(start, start+spec.Duration+getPaddingTime(spec)).Minus(p.newCellDemand(now, task, cell).Headroom)
+		free := cell.Timeline.MinimumFree(start, start+spec.Duration+getPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
 		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
-		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower {
+		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower && p.computeFootprint(task, cell).FitsIn(free) {
 			decision.SuggestedPower = max(decision.SuggestedPower, power)
 		}
 		return false

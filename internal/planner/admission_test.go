@@ -93,7 +93,9 @@ func TestProfileSuspendsAcrossForecastEclipseUnlessForbidden(t *testing.T) {
 
 	expectEqual(t, "suspension", s.expectDecision("suspendable", acceptedWithChanges, "INSUFFICIENT_POWER").Changes[0].Granted, 20*second)
 	expectEqual(t, "delay", s.expectDecision("continuous", deferred, "INSUFFICIENT_POWER").WindowStart-s.now, 50*second)
-	s.advance(2 * minute)
+	s.advance(50 * second)
+	s.publish("p0-c0", 2000)
+	s.advance(70 * second)
 	s.expectStatus("suspendable", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "decision versions", s.tasks["suspendable"].Decision.Version, 1)
 }

@@ -33,7 +33,7 @@ func (f *fleet) isMismatch(spec *ledgerpb.Spec, cell *cellEntry) bool {
 
 // isInDemand reports whether pinned tasks favor the platform, and by themselves fill it or load it more than all tasks load the fleet.
 func (f *fleet) isInDemand(platform *pool) bool {
-	return isRatioGreater(platform.pinnedPower, platform.power, max(f.totalPinnedPower, min(f.power, f.requestedLoad.Power)), f.power)
+	return isRatioGreater(platform.pinnedPower, platform.power, max(f.totalPinnedPower, min(f.capacity.Power, f.requestedLoad.Power)), f.capacity.Power)
 }
 
 // isTooHot reports whether the job makes more heat for its power than the live tasks
@@ -41,7 +41,7 @@ func (f *fleet) isInDemand(platform *pool) bool {
 func (f *fleet) isTooHot(spec *ledgerpb.Spec, cell *cellEntry) bool {
 	mean := f.requestedLoad
 	return isRatioGreater(spec.Heat, spec.Power, mean.Heat, mean.Power) &&
-		isRatioGreater(mean.Heat, mean.Power, cell.countedHeat, cell.countedPower) && isRatioGreater(f.heat, f.power, cell.countedHeat, cell.countedPower)
+		isRatioGreater(mean.Heat, mean.Power, cell.countedLimit.Heat, cell.countedLimit.Power) && isRatioGreater(f.capacity.Heat, f.capacity.Power, cell.countedLimit.Heat, cell.countedLimit.Power)
 }
 
 // mustAvoid reports whether the task may not use a mismatched cell at all, because many others wait and it has nothing to lose.

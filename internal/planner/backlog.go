@@ -106,7 +106,7 @@ func needsWaiter(task *ledgerpb.Task) bool {
 }
 
 // isBooked reports whether the task has a reservation and no instance yet.
-func isBooked(task *ledgerpb.Task) bool { return !ledger.IsStarted(task) && len(task.Reservation) > 0 }
+func isBooked(task *ledgerpb.Task) bool { return ledger.HasAdvanceReservation(task) }
 
 // computeExpiry returns when a task without a covering reservation is rejected.
 func computeExpiry(task *ledgerpb.Task) int64 {
@@ -202,6 +202,9 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	if bookingTime := p.computeBookingTime(task, p.classify(task, w.owner)); bookingTime > now {
 		retry = min(retry, bookingTime)
 	}
+	if ratedAt := p.fleet.all.ratings.lastAddedAt + ratingTimeout; ratedAt > now && !getMinRequirement(task.Spec).FitsIn(p.fleet.all.ratings.getBest(ratedAt)) {
+		retry = min(retry, ratedAt)
+	}
 	if retry >= w.alarm {
 		retry = Never
 	}
@@ -223,6 +226,9 @@ func (p *Planner) serveAlarms(now int64) {
 		w := item.waiter
 		task := copyTask(p.state.Task(w.id))
 		switch {
+		case isBooked(task) && p.shouldAwaitVacancy(now, task):
+			p.setAlarm(w, now+vacancyPollInterval)
+			continue
 		case isBooked(task):
 			p.startBookedTask(now, task)
 		case isAwaitingApproval(task):
@@ -252,6 +258,9 @@ func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
 	why, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant))
 	if !isBlocked {
 		why, isBlocked = p.checkHost(task, cell)
+	}
+	if !isBlocked {
+		why, isBlocked = p.checkVacancy(now, task)
 	}
 	// The shard may have had no leader when the reservation began.
 	switch neededTime, availableTime := timeline.DivideUp(computeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now); {
@@ -315,12 +324,14 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	if ledger.IsStarted(old) {
 		// If that changes nothing, the next cell with enough free load pulls the task.
 		if p.retryStartedTask(now, old); p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
-			p.setTier(w, old, tierWithinShare)
+			p.setTier(w, old, p.findTier(old, w.owner))
 		}
 		return
 	}
 	task := copyTask(old)
-	if outlook := p.reserveTask(now, task, w.owner); outlook.isReserved {
+	if task.StartedAt == 0 && p.rejectOversized(now, task) {
+		_ = p.commit(p.newTransaction(now, task))
+	} else if outlook := p.reserveTask(now, task, w.owner); outlook.isReserved {
 		_ = p.commit(p.newTransaction(now, append(outlook.displaced, task)...))
 	} else if task.Spec.EarliestStart <= now {
 		p.setTier(w, old, p.findTier(old, w.owner))

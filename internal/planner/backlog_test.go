@@ -130,6 +130,7 @@ func TestReservationMissedWithoutLeaderIsExtendedOrRejected(t *testing.T) {
 
 	s.now += 4 * second
 	s.planner.BecomeLeader(s.now)
+	s.publish("p0-c0", 2000)
 	s.advance(11 * second)
 	s.expectStatus("loose", pb.Status_STATUS_SUCCEEDED)
 	s.expectDecision("tight", rejected, "DEADLINE_UNREACHABLE")

@@ -31,10 +31,14 @@ type cellPlan struct {
 	cell    *cellEntry
 	budget  timeline.Timeline
 	holders []holder
+	// suspendedTasks are the instances without a profile.
+	suspendedTasks []*ledgerpb.Task
 	// grants is the storage of the holders' original profiles.
 	grants []timeline.Grant
 	// incoming is the profile of the task for which makeRoom made room.
 	incoming []timeline.Grant
+	// incomingOccupation is that task's footprint on the timeline.
+	incomingOccupation timeline.Grant
 	// changedCount counts the changed holders. droppedWork sums the work done by
 	// those that have lost their profile, and droppedPeerWork leaves out those that rank may evict outright.
 	changedCount                 int
@@ -44,6 +48,8 @@ type cellPlan struct {
 	extraPadding int64
 	// graceEnd is the latest graceEnd of the holders.
 	graceEnd int64
+	// evictsOverruns lets forceNone take the footprint of overrunning jobs, which costs them their unsaved work.
+	evictsOverruns bool
 }
 
 // holder is a task with a reservation on the cell.
@@ -56,6 +62,9 @@ type holder struct {
 	slack     int64
 	// The draft may change the profile if canYield, and remove it if canLose.
 	canYield, canLose bool
+	// If canEvict, it may also take the footprint. eviction is the shortfall for which it has, or nil.
+	canEvict bool
+	eviction *timeline.Shortfall
 	// A relocatable holder loses no work with its profile, because it continues on another cell.
 	isRelocatable bool
 	isChanged     bool
@@ -76,7 +85,7 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
 	p.scratch.tasks, p.scratch.prefetchSink = tasks, prefetchRecords(tasks)
 	plan := &p.scratch.plans[p.scratch.planIndex]
-	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, holders: plan.holders[:0], grants: plan.grants}
+	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, holders: plan.holders[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
 	plan.budget.CopyFrom(&cell.Timeline, now)
 	grants := plan.grants[:0]
 	for _, task := range tasks {
@@ -93,6 +102,8 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 				task: task, original: profile, profile: profile,
 				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
 			})
+		} else if isResident && ledger.IsStarted(task) {
+			plan.suspendedTasks = append(plan.suspendedTasks, task)
 		}
 	}
 	plan.grants = grants
@@ -162,13 +173,8 @@ func (c *cellPlan) resolveOvercommit() bool {
 
 func (c *cellPlan) isInOvercommit(h *holder) bool {
 	for _, grant := range h.profile {
-		for _, step := range c.budget.Steps(grant.Start) {
-			if step.Start >= grant.End {
-				break
-			}
-			if free := step.Free(); free.Power < 0 && grant.Load.Power > 0 || free.Heat < 0 && grant.Load.Heat > 0 {
-				return true
-			}
+		if shortfall, _ := c.budget.FindConflict(grant); shortfall.IsFound() {
+			return true
 		}
 	}
 	return false
@@ -211,6 +217,9 @@ func (c *cellPlan) refitHolder(h *holder, finishMargin int64) {
 	demand.End -= finishMargin
 	if finishMargin > 0 {
 		demand.Work += h.task.Spec.Power * min(c.extraPadding, h.slack/16)
+	}
+	if h.task.Spec.MemoryBytes > 0 && len(c.incoming) > 0 {
+		demand.End = min(demand.End, c.findVacancyEnd(h))
 	}
 	c.budget.RemoveProfile(h.profile)
 	profile, found := c.budget.Fit(&demand, p.scratch.profile)
@@ -309,10 +318,13 @@ func (c *cellPlan) restoreHolder(h *holder) {
 	if h.isDropped && h.rank != classOverrun {
 		c.refitHolder(h, 0)
 	}
-	if !h.isDropped {
-		return
+	if h.isDropped {
+		c.countLoss(h, c.estimateLoss(h))
 	}
-	work := c.estimateLoss(h)
+}
+
+// countLoss adds the work that a holder loses to the draft's totals.
+func (c *cellPlan) countLoss(h *holder, work int64) {
 	c.droppedWork += work
 	if !h.isRelocatable && (h.rank > classOverShare && c.rank != classCritical || h.rank == c.rank) {
 		c.droppedPeerWork += work
@@ -331,6 +343,9 @@ func (c *cellPlan) listRevisions(reason umbrav1.ReasonCode) []*ledgerpb.Task {
 }
 
 func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.Task {
+	if h.eviction != nil {
+		return c.reviseEvictedHolder(h, reason)
+	}
 	if h.task.Cell != c.cell.name {
 		return withoutMove(h.task)
 	}
@@ -339,11 +354,8 @@ func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.
 	why := findShortfall(&c.budget, h.original[0].Start, task).withReason(reason)
 	c.budget.AddProfile(h.profile)
 	switch {
-	case !h.isRunning:
-		task.Cell, task.Reservation = "", nil
-	case len(h.profile) == 0 && task.Spec.ForbidSuspension:
-		fenceInstance(c.now, task)
-		task.Status, task.Cell, task.Reservation = ledgerpb.Status_STATUS_PENDING, "", nil
+	case !h.isRunning || len(h.profile) == 0 && task.Spec.ForbidSuspension:
+		withdrawReservation(c.now, task)
 	default:
 		replaceProfile(c.now, task, h.profile)
 		trimOverrun(task, ledger.EstimateWorkDone(task, Never))

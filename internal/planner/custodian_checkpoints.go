@@ -154,6 +154,7 @@ func (c *custodian) prepareReplicas(transaction *ledgerpb.Transaction, object *l
 		}
 	}
 	c.designate(object, cell)
+	c.claimStorage(transaction.Time, object, task)
 	if !ledger.HasData(object.Content) {
 		c.addMissingReplicas(transaction.Time, object, task, task.Cell)
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -26,45 +25,24 @@ const (
 	maxSmallObjectLinkTime = 200
 )
 
-// computeReservedBytes returns the storage that each replica of a job reserves:
-// the acknowledged version, its successor in transit, and the inputs.
-func computeReservedBytes(spec *ledgerpb.Spec) int64 { return 2*spec.StateBytes + sumInputBytes(spec) }
-
 // editObject returns a mutable copy of the task's object, or a new one.
 func (c *custodian) editObject(now int64, task *ledgerpb.Task) *ledgerpb.Object {
 	if object := c.state.Object(task.Id); object != nil {
 		return proto.CloneOf(object)
 	}
-	return &ledgerpb.Object{Id: task.Id, Tenant: task.Tenant, ReservedBytes: computeReservedBytes(task.Spec), CreatedAt: now}
+	return &ledgerpb.Object{Id: task.Id, Tenant: task.Tenant, ReservedBytes: ledger.ComputeReservedBytes(task.Spec), CreatedAt: now}
 }
 
-func hasStorage(cell *ledger.Cell, byteCount int64) bool {
-	return cell.ReservedStorage+byteCount <= cell.Record.Agent.GetStorageBytes()
-}
-
-// checkStorage returns why the task cannot have its data on cell and on enough
-// other cells, or why its checkpoint cannot be restored there now.
-func (c *custodian) checkStorage(task *ledgerpb.Task, cell *ledger.Cell) (cause, bool) {
-	if !ledger.NeedsObject(task.Spec) {
-		return cause{}, false
+// canRestore reports whether cell can take the data of a new instance of the task now, if it has the storage.
+func (c *custodian) canRestore(task *ledgerpb.Task, cell *ledger.Cell) bool {
+	if !ledger.NeedsObject(task.Spec) || task.Cell == cell.Name && ledger.IsStarted(task) {
+		return true
 	}
-	name, object := cell.Record.Name, c.state.Object(task.Id)
-	_, hasFault := c.diskFaultUntil[name]
-	isRestorable := task.Cell == name && ledger.IsStarted(task) ||
-		!c.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || c.hasConnectedHolder(object))
-	if hasFault && task.Cell != name || !isRestorable {
-		return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, true
+	if _, hasFault := c.diskFaultUntil[cell.Name]; hasFault && task.Cell != cell.Name {
+		return false
 	}
-	const reason = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE
-	byteCount := computeReservedBytes(task.Spec)
-	if object != nil {
-		byteCount = object.ReservedBytes
-	}
-	if ledger.FindReplica(object, name) == nil && !hasStorage(cell, byteCount) {
-		return cause{reason, umbrav1.Resource_RESOURCE_STORAGE, byteCount, max(0, cell.Record.Agent.GetStorageBytes()-cell.ReservedStorage)}, true
-	}
-	// An unreachable cell will return or be fenced, so it does not hold up admission.
-	return cause{reason: reason}, object == nil && !c.hasSufficientHolders(cell, func(other *ledger.Cell) bool { return hasStorage(other, byteCount) })
+	object := c.state.Object(task.Id)
+	return !c.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || c.hasConnectedHolder(object))
 }
 
 // canAcknowledge reports whether enough cells could now receive a version from source.
@@ -146,12 +124,15 @@ func (c *custodian) chooseHolder(now int64, object *ledgerpb.Object, task *ledge
 		for cellIndex := range uint64(len(platform.cells)) {
 			cell := platform.cells[(offset/platformCount+cellIndex)%uint64(len(platform.cells))]
 			name := cell.Record.Name
-			if !canTakeCopy(now, cell) || slices.Contains(holders, name) ||
-				(ledger.FindReplica(object, name) == nil && !hasStorage(cell, object.ReservedBytes)) {
+			if !canTakeCopy(now, cell) || slices.Contains(holders, name) {
+				continue
+			}
+			canStore, hasConflict := checkReplicaStorage(now, cell, object, task)
+			if !canStore {
 				continue
 			}
 			cellCost := cost
-			if c.penalizedUntil[name] > now {
+			if hasConflict || c.penalizedUntil[name] > now {
 				cellCost += costPenalized
 			}
 			if best == nil || cellCost < bestCost {

@@ -4,22 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
-
-func runOnGoroutines(count int, run func(index int)) {
-	var calls sync.WaitGroup
-	for index := range count {
-		calls.Go(func() { run(index) })
-	}
-	calls.Wait()
-}
 
 // newFullShard returns a shard with 60 running tasks on each cell.
 func newFullShard(t testing.TB, platformCount int) *testShard {
@@ -47,20 +35,16 @@ func (s *testShard) newFleetCut(powerWatts int64) *pb.Command {
 	return &pb.Command{Kind: &pb.Command_Publish{Publish: cut}}
 }
 
-// With -race, this also checks that a draft writes nothing that it shares.
-func TestCutDoesNotDependOnTheExecutor(t *testing.T) {
-	var changes [2][]*ledger.Change
-	for index, executor := range []Executor{nil, runOnGoroutines} {
-		s := newFullShard(t, 2)
-		s.planner.SetExecutor(executor)
-		s.changes = nil
-		s.tryCommand(s.newFleetCut(1300))
-		changes[index] = s.changes
-	}
-	expectEqual(t, "transaction counts", [2]int{len(changes[0]), len(changes[1])}, [2]int{32, 32})
-	for index, expected := range changes[0] {
-		if actual := changes[1][index].Transaction; len(actual.Tasks) == 0 || !proto.Equal(actual, expected.Transaction) {
-			t.Fatalf("transaction %d = %v, expected %v with shed tasks", index, actual, expected.Transaction)
+func TestCutShedsEachCellInOneTransaction(t *testing.T) {
+	s := newFullShard(t, 2)
+	s.changes = nil
+
+	s.tryCommand(s.newFleetCut(1300))
+
+	expectEqual(t, "transaction count", len(s.changes), 32)
+	for index, change := range s.changes {
+		if len(change.Cells) != 1 || len(change.Tasks) == 0 {
+			t.Fatalf("transaction %d = %v, expected one cell with its shed tasks", index, change.Transaction)
 		}
 	}
 }
@@ -88,17 +72,12 @@ func TestCutWithTwoPublicationsForOneCellKeepsTheNewer(t *testing.T) {
 
 // BenchmarkCut measures an unforecast 35% cut of 640 full cells.
 func BenchmarkCut(b *testing.B) {
-	for name, executor := range map[string]Executor{"sequential": nil, "concurrent": runOnGoroutines} {
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				b.StopTimer()
-				s := newFullShard(b, 40)
-				s.planner.SetExecutor(executor)
-				cut := s.newFleetCut(1300)
-				measureHeap()
-				b.StartTimer()
-				s.planner.Execute(s.now+second, cut)
-			}
-		})
+	for b.Loop() {
+		b.StopTimer()
+		s := newFullShard(b, 40)
+		cut := s.newFleetCut(1300)
+		measureHeap()
+		b.StartTimer()
+		s.planner.Execute(s.now+second, cut)
 	}
 }

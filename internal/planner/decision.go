@@ -33,42 +33,50 @@ func (c cause) withReason(reason umbrav1.ReasonCode) cause {
 // findShortfall returns the first resource that budget lacks to run the task at
 // full power from start, or the power that is free if it lacks none.
 func findShortfall(budget *timeline.Timeline, start int64, task *ledgerpb.Task) cause {
-	spec := task.Spec
-	end := start + timeline.DivideUp(computeRemainingWork(start, task), spec.Power) + getPaddingTime(spec)
-	freePower := int64(Never)
-	steps := budget.Steps(start)
-	for index := range steps {
-		step := &steps[index]
-		free := step.Limit.Minus(step.Reserved)
-		switch {
-		case index > 0 && step.Start >= end:
-			return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, spec.Power, freePower}
-		case free.Power < spec.Power:
-			return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
-		case free.Heat < spec.Heat:
-			return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, umbrav1.Resource_RESOURCE_HEAT, spec.Heat, max(0, free.Heat)}
-		}
-		freePower = min(freePower, free.Power)
+	return findShortfallOf(budget, getRequestedGrant(start, task, timeline.Load{}))
+}
+
+// getRequestedGrant returns the task's full load and footprint, for as long as it needs them from start.
+func getRequestedGrant(start int64, task *ledgerpb.Task, footprint timeline.Load) timeline.Grant {
+	end := start + timeline.DivideUp(computeRemainingWork(start, task), task.Spec.Power) + getPaddingTime(task)
+	return timeline.Grant{Start: start, End: end, Load: getLoad(task.Spec).Plus(footprint)}
+}
+
+func findShortfallOf(budget *timeline.Timeline, grant timeline.Grant) cause {
+	if free := budget.MinimumFree(grant.Start, grant.End); grant.Load.FitsIn(free) {
+		return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, grant.Load.Power, free.Power}
 	}
-	return cause{umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET, umbrav1.Resource_RESOURCE_POWER, spec.Power, freePower}
+	shortfall, _ := budget.FindShortfall(grant)
+	why, _ := toCause(shortfall)
+	return why
 }
 
 // findObstacle returns what keeps the task from running on cell as it requested.
 func (p *Planner) findObstacle(now int64, task *ledgerpb.Task, cell *cellEntry, isAsRequested bool) cause {
 	spec, budget := task.Spec, p.getBudget(now, task, cell)
 	start := max(now, spec.EarliestStart)
-	shortfall := findShortfall(budget, start, task)
+	var footprint timeline.Load
+	if !isAsRequested {
+		footprint = p.computeFootprint(task, cell)
+	}
+	if task.Cell == cell.name {
+		// The budget contains the storage of the task's own reservation.
+		footprint.Storage = 0
+	}
+	requested := getRequestedGrant(start, task, footprint)
+	shortfall := findShortfallOf(budget, requested)
 	if isAsRequested || shortfall.reason != umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
 		return shortfall
 	}
 	// The load is free, but perhaps not with the headroom, the transfers or the margins on top.
 	demand := p.newCellDemand(now, task, cell)
 	free := budget.MinimumFree(start, spec.Deadline).Minus(demand.Headroom)
-	if free.Heat < spec.Heat {
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, umbrav1.Resource_RESOURCE_HEAT, spec.Heat, max(0, free.Heat)}
+	if why, isShort := toCause(getLoad(spec).FindShortfall(free)); isShort {
+		return why
 	}
-	if free.Power < spec.Power {
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, umbrav1.Resource_RESOURCE_POWER, spec.Power, max(0, free.Power)}
+	requested.Load = footprint
+	if why, isShort := p.checkOccupancy(now, task, cell, requested); isShort && len(task.Reservation) == 0 {
+		return why
 	}
 	if why, isShort := p.findTimeShortfall(task, cell, &demand); isShort {
 		return why

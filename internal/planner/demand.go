@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"cmp"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -80,9 +78,15 @@ func isSlowed(task *ledgerpb.Task) bool {
 
 func computeMinRun(spec *ledgerpb.Spec) int64 { return min(minRun, spec.Duration/minRunDivisor) }
 
-// getPaddingTime returns the time that a new instance needs before it works, without transfers.
-func getPaddingTime(spec *ledgerpb.Spec) int64 {
-	return profilePadding + int64(getDataClass(spec))*dataPadding + spec.StateBytes/restoreBytesPerMillisecond
+// getPaddingTime returns the time that a new instance needs before it works, without transfers. A synthetic
+// job creates its whole state. A program starts with an empty directory, or with what its checkpoint has.
+func getPaddingTime(task *ledgerpb.Task) int64 {
+	spec := task.Spec
+	stateBytes := spec.StateBytes
+	if spec.Exec != nil {
+		stateBytes = task.Checkpoint.GetContent().GetStateBytes()
+	}
+	return profilePadding + int64(getDataClass(spec))*dataPadding + stateBytes/restoreBytesPerMillisecond
 }
 
 // computeLatestStart returns the last time at which a task without a covering
@@ -91,7 +95,7 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	latest := spec.Deadline - timeline.DivideUp(computeUncoveredWork(task), spec.Power)
 	if !ledger.IsStarted(task) {
-		latest -= getPaddingTime(spec) + minFinishMargin
+		latest -= getPaddingTime(task) + minFinishMargin
 	}
 	return latest
 }
@@ -99,7 +103,7 @@ func computeLatestStart(task *ledgerpb.Task) int64 {
 // newDemand returns the demand of remainingWork of the task, for a new instance.
 // The margins of a task with work to lose take at most half of its slack.
 func (p *Planner) newDemand(now int64, task *ledgerpb.Task, remainingWork int64) timeline.Demand {
-	spec, padding := task.Spec, getPaddingTime(task.Spec)
+	spec, padding := task.Spec, getPaddingTime(task)
 	slack := max(0, spec.Deadline-now-remainingWork/spec.Power)
 	if ledger.IsStarted(task) {
 		padding -= max(0, profilePadding-slack/2)
@@ -165,6 +169,11 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
 		demand.End -= p.computeMoveAllowance(task, cell)
 	}
+	demand.Footprint = p.computeFootprint(task, cell)
+	if ledger.IsStarted(task) {
+		// A move occupies its target from its beginning.
+		demand.OccupiedFrom = now
+	}
 	if now < cell.cut.headroomExpiry {
 		demand.Headroom = computeHeadroom(now, &demand, cell, p.fleet.isLarge(task.Spec))
 	}
@@ -196,23 +205,10 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 	return min(moveAllowanceFactor*p.custodian.estimateTransferTime(cell.name, spec.StateBytes), computeInitialSlack(task)/2)
 }
 
-// checkHost returns why cell cannot have an instance of the task, apart from power and heat.
+// checkHost returns why cell cannot have an instance of the task, whatever is free there.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (cause, bool) {
-	spec, isResident := task.Spec, task.Cell == cell.name
-	switch {
-	case !cell.isSchedulable || spec.Exec != nil && cell.Record.Agent.GetExecUnavailable() != "":
-		return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, true
-	case !isResident && cell.TaskCount() >= ledger.MaxTasksPerCell:
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}, true
-	case !isResident && spec.MemoryBytes > 0 && spec.MemoryBytes > cell.getFreeMemory():
-		return cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, umbrav1.Resource_RESOURCE_MEMORY, spec.MemoryBytes, cell.getFreeMemory()}, true
-	}
-	return p.custodian.checkStorage(task, cell.Cell)
-}
-
-// getFreeMemory returns the unreserved memory, which is unbounded if the agent has declared none.
-func (c *cellEntry) getFreeMemory() int64 {
-	return max(0, cmp.Or(c.Record.Agent.GetMemoryBytes(), Never)-c.ReservedMemory-c.bookedMemory)
+	isEligible := cell.isSchedulable && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") && p.custodian.canRestore(task, cell.Cell)
+	return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }
 
 // appendGrants appends the parts of segments from now on to profile.

@@ -64,12 +64,16 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if now >= cell.cut.oscillation.getReleaseTime() {
 		p.releaseLimits(now, cell)
 	}
+	if now >= p.findRiseExpiry(cell) {
+		p.withdrawRises(now, cell)
+	}
 	if now >= cell.sweptAt+exitTimeout/2 {
 		cell.sweptAt = now
 		p.failSilentTasks(now, cell)
 	}
 	if !cell.isSchedulable {
 		p.revokeBookings(now, cell)
+		p.relocateStorageReservations(now, cell)
 		return true
 	}
 	if now < cell.nextFillAt {
@@ -98,7 +102,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 			cell.nextLimitAt = limits[findLimitIndex(limits, now)+1].Start
 		}
 	}
-	next := min(now+maxVisitDelay, p.findStalenessTime(cell), cell.nextLimitAt, cell.cut.oscillation.getReleaseTime())
+	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.cut.oscillation.getReleaseTime())
 	if len(cell.slowedIDs) > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)

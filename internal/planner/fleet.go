@@ -23,6 +23,9 @@ const minBusyTasks = 16
 // minLargePercent of the requested power must be in large tasks before cells are kept empty for them.
 const minLargePercent = 2
 
+// maxCountedBytes bounds the memory and the storage that one cell adds to the fleet's, so that the sums cannot overflow.
+const maxCountedBytes = 1 << 46
+
 // fleet indexes the cells by free load and by the time of their next visit.
 //
 // Observing a change only marks its cells, which is all that a follower ever
@@ -35,8 +38,8 @@ type fleet struct {
 	// unranked and changed list the cells with isUnranked and isChanged.
 	unranked, changed []*cellEntry
 	visits            cellHeap
-	// power and heat sum the customers' present limits on the schedulable cells.
-	power, heat int64
+	// capacity sums the customers' present limits on the schedulable cells.
+	capacity timeline.Load
 	// requestedLoad sums the live tasks. pinnedPowers divides the power of the pinned ones among their platforms, existing or not.
 	requestedLoad    timeline.Load
 	pinnedPowers     map[string]int64
@@ -56,7 +59,7 @@ type pool struct {
 	byFreeLoad loadIndex
 	ratings    ratingSet
 	queues     waitQueues
-	// power and pinnedPower are a platform's terms of fleet.power and fleet.pinnedPowers.
+	// power and pinnedPower are a platform's terms of the fleet's power and of fleet.pinnedPowers.
 	power, pinnedPower int64
 }
 
@@ -73,11 +76,11 @@ type cellEntry struct {
 	heapKey       int64
 	heapIndex     int32
 	isRemoved     bool
-	// countedPower and countedHeat are the cell's terms of fleet.power and fleet.heat.
-	countedPower, countedHeat int64
-	criticalPower             int64
-	// bookedMemory sums the memory of the tasks that have a reservation and no instance yet.
-	bookedMemory int64
+	// countedLimit is the cell's term of fleet.capacity.
+	countedLimit  timeline.Load
+	criticalPower int64
+	// unobservedRiseAt is the result of findUnobservedRise.
+	unobservedRiseAt int64
 	// nextLimitAt is when the limits next change, if it is in the future.
 	nextLimitAt int64
 	// ordinal numbers the cells of a platform.
@@ -92,7 +95,7 @@ type cellEntry struct {
 	// sampledAt is the last call of sampleCells that visited the cell.
 	sampledAt uint64
 	cut       cutHistory
-	rating    rating
+	rating    timeline.Load
 }
 
 // taskFields are the fields of a cellEntry that each start and exit uses. They fit in one cache line.
@@ -137,8 +140,12 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 		entry.connectedAt = now
 	}
 	f.setRating(entry, computeRating(record))
+	if old == nil {
+		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
+	}
 	entry.nextFillAt = 0
 	entry.isSchedulable, entry.validUntil, entry.nextLimitAt = ledger.IsSchedulable(record), getValidity(record), 0
+	entry.unobservedRiseAt = findUnobservedRise(record)
 	entry.cut.observe(now, old, record)
 	f.markChanged(entry)
 }
@@ -153,7 +160,7 @@ func (f *fleet) removeCell(name string) {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
 		pool.byFreeLoad.remove(entry)
 	}
-	f.setRating(entry, rating{})
+	f.setRating(entry, timeline.Load{})
 }
 
 // replaceTask observes the replacement of old by task. Either may be nil.
@@ -204,8 +211,9 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		cell.criticalPower += sign * task.Spec.Power
 	}
 	if !ledger.IsStarted(task) {
-		cell.bookedMemory += sign * task.Spec.MemoryBytes
-	} else if sign < 0 {
+		return
+	}
+	if sign < 0 {
 		cell.slowedIDs.Remove(task.Id)
 	} else if isSlowed(task) {
 		cell.slowedIDs.Add(task.Id)
@@ -266,7 +274,7 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 	f.countLimit(cell, cell.Timeline.At(now).Limit)
 	free := cell.Timeline.MinimumFree(now, now+freeWindow).Minus(cell.cut.getHeadroom(now))
 	key := min(free.Power, free.Heat)
-	if cell.TaskCount() >= ledger.MaxTasksPerCell {
+	if vacancy := cell.GetVacancy(); vacancy.Slots <= 0 {
 		key = 0
 	}
 	cell.rankTolerance = key / bucketsPerOctave
@@ -276,10 +284,13 @@ func (f *fleet) rankCell(now int64, cell *cellEntry) {
 
 // countLimit makes limit the cell's term of the totals.
 func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
-	f.power += limit.Power - cell.countedPower
-	f.heat += limit.Heat - cell.countedHeat
-	cell.platform.power += limit.Power - cell.countedPower
-	cell.countedPower, cell.countedHeat = limit.Power, limit.Heat
+	limit.Memory, limit.Storage = min(limit.Memory, maxCountedBytes), min(limit.Storage, maxCountedBytes)
+	if limit == cell.countedLimit {
+		return
+	}
+	f.capacity = f.capacity.Plus(limit).Minus(cell.countedLimit)
+	cell.platform.power += limit.Power - cell.countedLimit.Power
+	cell.countedLimit = limit
 }
 
 func (f *fleet) getNextVisitTime() int64 {
@@ -292,9 +303,9 @@ func (f *fleet) getNextVisitTime() int64 {
 	return Never
 }
 
-// getLargeSizeClass returns the lowest size class whose tasks need more than a quarter of a cell.
+// getLargeSizeClass returns the lowest size class whose tasks need more than a quarter of the median cell.
 func (f *fleet) getLargeSizeClass() int {
-	return min(getSizeClass(f.all.getRating().load.Power/4)+1, sizeClassCount)
+	return min(getSizeClass(f.all.ratings.getMedianPower()/4)+1, sizeClassCount)
 }
 
 func (f *fleet) isLarge(spec *ledgerpb.Spec) bool {

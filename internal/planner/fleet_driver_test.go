@@ -12,6 +12,9 @@ import (
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// publicationsPerCommand is how many cells a server publishes in one command.
+const publicationsPerCommand = 32
+
 // agentBehavior is what the modelled agents do with a started job.
 type agentBehavior int
 
@@ -158,7 +161,7 @@ func (d *fleetDriver) sendReports() {
 
 // publishLimits publishes powerWatts for the named cells, in commands of the size that a server makes.
 func (d *fleetDriver) publishLimits(cellNames []string, powerWatts int64) {
-	for names := range slices.Chunk(cellNames, maxLimitUpdates) {
+	for names := range slices.Chunk(cellNames, publicationsPerCommand) {
 		command := &pb.PublishCommand{}
 		for _, name := range names {
 			command.Publications = append(command.Publications, d.newPublication(name, powerWatts))

@@ -106,17 +106,7 @@ func findLimit(limits []*ledgerpb.LimitStep, time int64) timeline.Load {
 // forces, in a transaction of its own. It drops those that are not the cell's newest.
 func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) *ledgerpb.Result {
 	result := &ledgerpb.Result{}
-	var updates []limitUpdate
-	commitUpdates := func() {
-		if err := p.commitLimits(now, updates); err != nil {
-			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-		}
-		updates = nil
-	}
 	for _, publication := range command.Publications {
-		if len(updates) == maxLimitUpdates || slices.ContainsFunc(updates, func(update limitUpdate) bool { return update.record.Name == publication.Cell }) {
-			commitUpdates()
-		}
 		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
 		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
@@ -135,33 +125,35 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		if ledger.ComparePublications(publication.Telemetry, record.Telemetry) <= 0 {
 			continue
 		}
-		record.Telemetry = advanceObservation(now, publication, record.Limits)
+		record.Telemetry = advanceObservation(now, withDefaultRatings(publication, record.Telemetry), publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
 		if cell != nil {
 			record.Limits = cell.dampLimits(now, record.Limits, record.Telemetry)
 		}
-		updates = append(updates, limitUpdate{cell: cell, record: record})
+		if err := p.commitLimits(now, cell, record); err != nil {
+			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+		}
 	}
-	commitUpdates()
 	return result
 }
 
-// advanceObservation returns the publication's telemetry as of now. If a step
+// advanceObservation returns a publication's telemetry as of now. If a step
 // that the ledger already expected has begun while the publication was in
 // transit, the observation precedes that step and is no evidence against it.
-func advanceObservation(now int64, publication *ledgerpb.Publication, previous []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
-	telemetry := publication.Telemetry
-	if len(publication.Forecast) == 0 || len(previous) == 0 {
+func advanceObservation(now int64, telemetry *ledgerpb.Telemetry, forecast, previous []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
+	if len(forecast) == 0 || len(previous) == 0 {
 		return telemetry
 	}
-	step, expectedIndex := publication.Forecast[findLimitIndex(publication.Forecast, now)], findLimitIndex(previous, now)
+	step, expectedIndex := forecast[findLimitIndex(forecast, now)], findLimitIndex(previous, now)
 	expected := previous[expectedIndex]
 	if expectedIndex == 0 || step.Start != expected.Start || step.Start < now-maxObservationAge {
 		return telemetry
 	}
 	telemetry = proto.CloneOf(telemetry)
-	telemetry.PowerLimit = max(telemetry.PowerLimit, min(step.Power, expected.Power))
-	telemetry.HeatLimit = max(telemetry.HeatLimit, min(step.Heat, expected.Heat))
+	telemetry.AssumedPower = max(0, min(step.Power, expected.Power)-telemetry.PowerLimit)
+	telemetry.AssumedHeat = max(0, min(step.Heat, expected.Heat)-telemetry.HeatLimit)
+	telemetry.PowerLimit += telemetry.AssumedPower
+	telemetry.HeatLimit += telemetry.AssumedHeat
 	return telemetry
 }
 
@@ -232,9 +224,14 @@ func (p *Planner) fallBackToSafeLimits(now int64, cell *cellEntry) {
 	telemetry, ceiling := record.Telemetry, findLimit(record.Limits, now)
 	ceiling.Power = min(ceiling.Power, max(telemetry.RatedPower, telemetry.PowerLimit)/100*fallbackPercent)
 	ceiling.Heat = min(ceiling.Heat, max(telemetry.RatedHeat, telemetry.HeatLimit)/100*fallbackPercent)
-	record.Limits, record.TelemetryStale = nil, true
-	for _, step := range cell.Record.Limits {
-		record.Limits = appendLimit(record.Limits, step.Start, timeline.Load{Power: min(step.Power, ceiling.Power), Heat: min(step.Heat, ceiling.Heat)})
+	record.Limits, record.TelemetryStale = capLimits(record.Limits, ceiling), true
+	_ = p.commitLimits(now, cell, record)
+}
+
+// capLimits returns limits with no step above ceiling.
+func capLimits(limits []*ledgerpb.LimitStep, ceiling timeline.Load) (capped []*ledgerpb.LimitStep) {
+	for _, step := range limits {
+		capped = appendLimit(capped, step.Start, ceiling.Min(timeline.Load{Power: step.Power, Heat: step.Heat}))
 	}
-	_ = p.commitLimits(now, []limitUpdate{{cell: cell, record: record}})
+	return capped
 }

@@ -92,6 +92,6 @@ func (p *Planner) releaseLimits(now int64, cell *cellEntry) {
 	record, o := copyCell(cell.Record), &cell.cut.oscillation
 	record.Limits, o.published = o.published, nil
 	if !record.TelemetryStale && ledger.ComparePublications(record.Telemetry, o.publishedWith) == 0 {
-		_ = p.commitLimits(now, []limitUpdate{{cell: cell, record: record}})
+		_ = p.commitLimits(now, cell, record)
 	}
 }

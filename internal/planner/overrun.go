@@ -123,6 +123,7 @@ func (p *Planner) reclaimOverruns(now int64, task *ledgerpb.Task, latestStart in
 			continue
 		}
 		plan := p.newCellPlan(now, cell)
+		plan.evictsOverruns = latestStart == Never
 		if plan.makeRoom(task, now, p.classify(task, p.getTenant(task.Tenant)), forceNone) && plan.incoming[0].Start <= max(latestStart, plan.graceEnd) {
 			return plan
 		}

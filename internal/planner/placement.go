@@ -112,7 +112,7 @@ func (s *search) probe(cell *cellEntry) bool {
 	cost := getEnd(profile)
 	isIdeal := len(profile) == 1 && profile[0].Start == demand.Start && profile[0].Load.Power == spec.Power
 	if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL && cell.criticalPower > 0 &&
-		cell.criticalPower+spec.Power > cell.countedPower/100*maxCriticalCellPercent {
+		cell.criticalPower+spec.Power > cell.countedLimit.Power/100*maxCriticalCellPercent {
 		cost, isIdeal = cost+2, false
 	}
 	if isMismatch {
@@ -144,7 +144,11 @@ func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, de
 	p.effort++
 	profile, found := p.getBudget(now, task, cell).Fit(demand, p.scratch.profile)
 	p.scratch.profile = profile
-	return profile, found
+	if !found || demand.Footprint.Slots == 0 {
+		return profile, found
+	}
+	_, isOccupied := p.checkOccupancy(now, task, cell, demand.GetOccupation(profile))
+	return profile, !isOccupied
 }
 
 // findPlacement returns a placement for remainingWork of task that starts at or
@@ -185,8 +189,11 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 	}
 	task.Cell, task.Reservation = cell.name, toSegments(profile)
 	task.CheckpointInterval = p.custodian.chooseCheckpointInterval(task.Spec, cell.Cell)
-	if profile[0].Start <= now+startLead {
+	task.StorageCells = nil
+	if isImmediate(now, profile[0].Start) {
 		p.startInstance(now, task, cell)
+	} else {
+		p.custodian.reserveStorage(now, task, nil)
 	}
 }
 

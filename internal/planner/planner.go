@@ -38,9 +38,6 @@ type Planner struct {
 	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
 	overrunCounts btree.Map[string, int]
 	scratch       scratch
-	// draftScratch has the buffers of each concurrent draft.
-	draftScratch *[maxLimitUpdates]scratch
-	executor     Executor
 
 	leaderSince int64
 	fullTenants map[string]bool
@@ -72,7 +69,7 @@ type scratch struct {
 
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
-	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins(), draftScratch: new([maxLimitUpdates]scratch)}
+	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
 	p.custodian = newCustodian(p)
 	existing := &ledger.Change{}
 	for cell := range state.Cells("") {
@@ -262,6 +259,7 @@ func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.T
 // unchanged and the error is kept for TakeErrors.
 func (p *Planner) commit(transaction *ledgerpb.Transaction) error {
 	transaction.Audit, p.audit = p.audit, nil
+	transaction.ChecksOccupancy = true
 	if p.callBucket != nil {
 		transaction.Settings, p.callBucket = append(transaction.Settings, p.callBucket), nil
 	}

@@ -142,11 +142,11 @@ func describeIndexes(p *Planner) string {
 	var lines []string
 	for _, name := range p.fleet.cells.List() {
 		cell := p.fleet.cells.Get(name)
-		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedIDs, cell.criticalPower, cell.bookedMemory))
+		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedIDs, cell.criticalPower))
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)
-		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.power, owner.startedPower, owner.criticalPower, owner.reservedWork))
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.quotaHolders, owner.reservedWork))
 	}
 	for key, counts := range p.margins.burstSizes {
 		lines = append(lines, fmt.Sprint("burst ", key, *counts))
@@ -162,7 +162,7 @@ func describeIndexes(p *Planner) string {
 	slices.Sort(lines)
 	counts := p.fleet.all.queues.counts
 	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.alarms.Len(), counts[0]+counts[1]-queuedCount,
-		p.tenants.totalWeight, p.tenants.criticalPower, p.fleet.liveBySize, p.backlog.deadlineCounts,
+		p.tenants.totalWeight, p.tenants.critical, p.fleet.liveBySize, p.backlog.deadlineCounts,
 		p.fleet.requestedLoad, p.fleet.pinnedPowers, p.fleet.totalPinnedPower, p.fleet.platforms["p0"].pinnedPower)
 }
 

@@ -127,17 +127,44 @@ func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier) {
 			pool.queues.add(target, item)
 		}
 	}
+	if w.tier.isDemoted() {
+		p.tenants.removeDemotedWaiter(w, task)
+	}
 	if target.isDemoted() {
-		if owner.demoted == nil {
-			owner.demoted = newQueue()
-		}
-		owner.demoted.Set(item)
-	} else if w.tier.isDemoted() {
-		if owner.demoted.Delete(item); owner.demoted.Len() == 0 {
-			owner.demoted = nil
-		}
+		owner.addDemotedWaiter(w, task, target)
 	}
 	w.tier = target
+}
+
+// newDemotedItem returns the key in tenant.demoted of a waiter in level. Those over quota are in order of priority.
+func (w *waiter) newDemotedItem(task *ledgerpb.Task, level tier) queueItem {
+	if level == tierOverQuota {
+		return w.newItem(w.rank + overQuotaRankStep*int64(umbrav1.Priority_PRIORITY_CRITICAL-task.Spec.Priority))
+	}
+	return w.newItem(w.rank)
+}
+
+func (t *tenant) addDemotedWaiter(w *waiter, task *ledgerpb.Task, level tier) {
+	if t.demoted == nil {
+		t.demoted = newQueue()
+	}
+	t.demoted.Set(w.newDemotedItem(task, level))
+	if level == tierOverQuota {
+		t.overQuotaCounts[task.Spec.Priority]++
+	}
+}
+
+func (t *tenantIndex) removeDemotedWaiter(w *waiter, task *ledgerpb.Task) {
+	owner := w.owner
+	owner.demoted.Delete(w.newDemotedItem(task, w.tier))
+	if owner.demoted.Len() == 0 {
+		owner.demoted = nil
+	}
+	if w.tier == tierOverQuota {
+		owner.overQuotaCounts[task.Spec.Priority]--
+		// Waiters of a lower priority may have waited only for this one.
+		t.markUnderShare(owner)
+	}
 }
 
 // findTier returns the tier that the task belongs in, given its tenant's present usage.
@@ -169,9 +196,15 @@ func (p *Planner) promoteWaiters(now int64) {
 			if w.tier == tierOverQuota {
 				p.setRetry(w, now)
 			}
-			p.setTier(w, task, tierWithinShare)
-			usage.startedPower += task.Spec.Power
-			usage.power += task.Spec.Power
+			if ledger.IsStarted(task) {
+				// Its retry tries its own cell before any other may pull it.
+				p.setTier(w, task, tierUnqueued)
+			} else {
+				p.setTier(w, task, tierWithinShare)
+			}
+			usage.overQuotaCounts = owner.overQuotaCounts
+			usage.started = usage.started.Plus(getShareLoad(task.Spec))
+			usage.reserved = usage.reserved.Plus(getShareLoad(task.Spec))
 			usage.reservedWork += computeQuotaWork(task)
 		}
 		owner.isUnderShare = false

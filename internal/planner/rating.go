@@ -1,83 +1,150 @@
 package planner
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// rating is the most that a cell, or any one cell of a pool, can ever provide of each resource.
-type rating struct {
-	load            timeline.Load
-	memory, storage int64
-}
+// A rating is the most that a cell can ever provide of each resource.
 
-// ratingSet counts a pool's cells by rating. A fleet has few kinds of cell, so finding the best again is cheap.
+// unrated is the rating of a resource that a cell has not yet published or registered.
+const unrated = Never
+
+// ratingTimeout is for how many milliseconds after a cell was added its unrated resources count as unbounded.
+const ratingTimeout = 30_000
+
+// ratingSet counts a pool's cells by rating. A fleet has few kinds of cell, so summarizing them again is cheap.
 type ratingSet struct {
-	counts  map[rating]int
-	best    rating
-	isStale bool
+	counts      map[timeline.Load]int
+	lastAddedAt int64
+
+	// Unless isStale, best has the highest ratings, and bestKnown is unrated only in what no cell has rated.
+	isStale         bool
+	best, bestKnown timeline.Load
+	medianPower     int64
 }
 
-func (s *ratingSet) add(value rating, delta int) {
-	if value == (rating{}) {
+func (s *ratingSet) add(rating timeline.Load, delta int) {
+	if rating == (timeline.Load{}) {
 		return
 	}
 	if s.counts == nil {
-		s.counts = map[rating]int{}
+		s.counts = map[timeline.Load]int{}
 	}
-	if s.counts[value] += delta; s.counts[value] == 0 {
-		delete(s.counts, value)
+	s.counts[rating] += delta
+	if s.counts[rating] == 0 {
+		delete(s.counts, rating)
 	}
 	s.isStale = true
 }
 
-func (f *fleet) setRating(cell *cellEntry, value rating) {
-	if value == cell.rating {
+func (f *fleet) setRating(cell *cellEntry, rating timeline.Load) {
+	if rating == cell.rating {
 		return
 	}
 	for _, pool := range []*pool{f.all, cell.platform} {
 		pool.ratings.add(cell.rating, -1)
-		pool.ratings.add(value, 1)
+		pool.ratings.add(rating, 1)
 	}
-	cell.rating = value
+	cell.rating = rating
 }
 
-func (p *pool) getRating() rating {
-	if set := &p.ratings; set.isStale {
-		set.best, set.isStale = rating{}, false
-		for value := range set.counts {
-			set.best = set.best.include(value)
-		}
+// getBest returns the most that any one cell of the pool can provide of each resource.
+func (s *ratingSet) getBest(now int64) timeline.Load {
+	s.summarize()
+	if now < s.lastAddedAt+ratingTimeout {
+		return s.best
 	}
-	return p.ratings.best
+	return s.bestKnown
 }
 
-func (r rating) include(other rating) rating {
-	return rating{
-		load:   timeline.Load{Power: max(r.load.Power, other.load.Power), Heat: max(r.load.Heat, other.load.Heat)},
-		memory: max(r.memory, other.memory), storage: max(r.storage, other.storage),
+// getBestRating returns the most that any one cell which spec allows can provide of each resource, or zero if there is no such cell.
+func (f *fleet) getBestRating(now int64, spec *ledgerpb.Spec) (best timeline.Load) {
+	var buffer [4]*pool
+	for _, pool := range f.listPools(spec, buffer[:0]) {
+		best = best.Max(pool.ratings.getBest(now))
+	}
+	return best
+}
+
+// getMedianPower returns the median of the rated powers, which neither an unrated cell nor an outlier shifts.
+func (s *ratingSet) getMedianPower() int64 {
+	s.summarize()
+	return s.medianPower
+}
+
+func (s *ratingSet) summarize() {
+	if !s.isStale {
+		return
+	}
+	s.isStale, s.best, s.medianPower = false, timeline.Load{}, unrated
+	ratings := slices.SortedFunc(maps.Keys(s.counts), func(a, b timeline.Load) int { return cmp.Compare(a.Power, b.Power) })
+	var known [timeline.ResourceCount]int64
+	ratedCount := 0
+	for _, rating := range ratings {
+		s.best = s.best.Max(rating)
+		for resource, amount := range rating.ToArray() {
+			if amount != unrated {
+				known[resource] = max(known[resource], amount)
+			}
+		}
+		if rating.Power != unrated {
+			ratedCount += s.counts[rating]
+		}
+	}
+	s.bestKnown = timeline.Load{
+		Power: cmp.Or(known[timeline.Power], s.best.Power), Heat: cmp.Or(known[timeline.Heat], s.best.Heat),
+		Memory: cmp.Or(known[timeline.Memory], s.best.Memory), Storage: cmp.Or(known[timeline.Storage], s.best.Storage), Slots: s.best.Slots,
+	}
+	remainingCount := ratedCount / 2
+	for _, rating := range ratings {
+		remainingCount -= s.counts[rating]
+		if remainingCount < 0 {
+			s.medianPower = rating.Power
+			return
+		}
 	}
 }
 
-// computeRating returns the rating of one cell, which may be nil. What the cell
-// has not yet published or registered is unbounded, so that it rejects no task.
-func computeRating(cell *ledgerpb.Cell) rating {
-	if cell == nil {
-		return rating{}
+// computeRating returns the rating of one cell.
+func computeRating(cell *ledgerpb.Cell) timeline.Load {
+	rating := timeline.Load{Memory: unrated, Storage: unrated, Slots: ledger.MaxTasksPerCell}
+	if cell.Agent != nil {
+		rating = ledger.GetCapacity(cell)
 	}
-	result := rating{load: timeline.Load{Power: Never, Heat: Never}, memory: Never, storage: Never}
-	if agent := cell.Agent; agent != nil {
-		result.storage = agent.StorageBytes
-		if agent.MemoryBytes > 0 {
-			result.memory = agent.MemoryBytes
-		}
+	rating.Power, rating.Heat = unrated, unrated
+	telemetry := cell.Telemetry
+	highest := findHighestLimit(cell.Limits).Max(timeline.Load{Power: telemetry.GetRatedPower(), Heat: telemetry.GetRatedHeat()})
+	if highest.Power > 0 && highest.Heat > 0 {
+		rating.Power, rating.Heat = max(0, highest.Power-telemetry.GetSafetyPower()), max(0, highest.Heat-telemetry.GetSafetyHeat())
 	}
-	if telemetry := cell.Telemetry; telemetry.GetRatedPower() > 0 && telemetry.GetRatedHeat() > 0 {
-		power, heat := telemetry.RatedPower, telemetry.RatedHeat
-		for _, step := range cell.Limits {
-			power, heat = max(power, step.Power), max(heat, step.Heat)
-		}
-		result.load = timeline.Load{Power: max(0, power-telemetry.SafetyPower), Heat: max(0, heat-telemetry.SafetyHeat)}
+	return rating
+}
+
+func findHighestLimit(limits []*ledgerpb.LimitStep) (highest timeline.Load) {
+	for _, step := range limits {
+		highest.Power, highest.Heat = max(highest.Power, step.Power), max(highest.Heat, step.Heat)
 	}
-	return result
+	return highest
+}
+
+// withDefaultRatings returns the publication's telemetry, in which an omitted rating
+// is the highest limit that the cell has published or forecast. previous may be nil.
+func withDefaultRatings(publication *ledgerpb.Publication, previous *ledgerpb.Telemetry) *ledgerpb.Telemetry {
+	telemetry := publication.Telemetry
+	if telemetry.RatedPower > 0 && telemetry.RatedHeat > 0 {
+		return telemetry
+	}
+	highest := findHighestLimit(publication.Forecast)
+	telemetry = proto.CloneOf(telemetry)
+	telemetry.RatedPower = cmp.Or(telemetry.RatedPower, max(previous.GetRatedPower(), telemetry.PowerLimit, highest.Power))
+	telemetry.RatedHeat = cmp.Or(telemetry.RatedHeat, max(previous.GetRatedHeat(), telemetry.HeatLimit, highest.Heat))
+	return telemetry
 }

@@ -78,9 +78,27 @@ func (p *Planner) computeBookingTime(task *ledgerpb.Task, rank class) int64 {
 // reserveTask gives task, a new record that is pending and has no reservation,
 // a reservation and a decision if it can and should. It changes no state.
 func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) outlook {
-	if why, isBlocked := p.checkPolicy(task, owner); isBlocked {
+	why, isBlocked := p.checkPolicy(task, owner)
+	if !isBlocked {
+		return p.reserveLoad(now, task, owner)
+	}
+	if why.reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
 		return outlook{obstacle: why}
 	}
+	quotaVictims := p.listQuotaVictims(now, task, owner)
+	if quotaVictims == nil {
+		return outlook{obstacle: why}
+	}
+	result := p.reserveLoad(now, task, owner)
+	if !result.isReserved {
+		return outlook{obstacle: why}
+	}
+	result.displaced = mergeRevisions(quotaVictims, result.displaced)
+	return result
+}
+
+// reserveLoad is reserveTask for a task that policy and quota allow.
+func (p *Planner) reserveLoad(now int64, task *ledgerpb.Task, owner *tenant) outlook {
 	search := p.newSearch(now, task)
 	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)
 	search.demand.LatestStart = search.demand.Start

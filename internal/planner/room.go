@@ -76,11 +76,18 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 		return holder.task.Id == task.Id
 	})
 	c.rank = rank
+	if demand.Footprint.Slots > 0 {
+		c.addOccupants(demand.Footprint)
+	}
 	c.classifyHolders(task, demand.Start, limit)
 	fixed.CopyFrom(&c.budget, c.now)
 	for index := range c.holders {
-		if holder := &c.holders[index]; holder.canYield {
+		holder := &c.holders[index]
+		if holder.canYield {
 			fixed.RemoveProfile(holder.profile)
+		}
+		if holder.canEvict && demand.Footprint.Slots > 0 {
+			fixed.RemoveGrant(c.getOccupation(holder))
 		}
 	}
 	c.reserveGracePeriods(fixed, &demand)
@@ -89,8 +96,15 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 		if c.incoming, found = fixed.Fit(&demand, c.incoming); !found {
 			return false
 		}
+		c.incomingOccupation = demand.GetOccupation(c.incoming)
+		_, lacksCopies := c.planner.custodian.checkCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
+		if lacksCopies || !c.evictHolders(task, c.incomingOccupation) {
+			return false
+		}
+		c.budget.AddGrant(c.incomingOccupation)
 		c.budget.AddProfile(c.incoming)
 		if c.resolveOvercommit() {
+			c.countEvictions()
 			return c.droppedPeerWork <= c.estimateRescuedWork(task)
 		}
 		// The holders that could not yield stay as they are in the next round.
@@ -102,14 +116,27 @@ func (c *cellPlan) makeRoom(task *ledgerpb.Task, earliestStart int64, rank class
 			}
 		}
 		for index := range c.holders {
-			if holder := &c.holders[index]; holder.isChanged {
-				c.setProfile(holder, holder.original)
-				holder.isChanged, holder.isDropped = false, false
-			}
+			c.resetHolder(&c.holders[index])
 		}
-		c.budget.RemoveProfile(c.incoming)
+		c.removeIncoming()
 	}
 	return false
+}
+
+// resetHolder undoes the draft's changes to the holder.
+func (c *cellPlan) resetHolder(h *holder) {
+	if h.eviction != nil {
+		c.budget.AddGrant(c.getOccupation(h))
+	}
+	if h.isChanged {
+		c.setProfile(h, h.original)
+	}
+	h.isChanged, h.isDropped, h.eviction = false, false, nil
+}
+
+func (c *cellPlan) removeIncoming() {
+	c.budget.RemoveProfile(c.incoming)
+	c.budget.RemoveGrant(c.incomingOccupation)
 }
 
 // reserveGracePeriods adds to fixed the grace period of each running holder that may lose
@@ -156,6 +183,7 @@ func (c *cellPlan) classifyHolders(task *ledgerpb.Task, start int64, limit force
 		h := &c.holders[index]
 		h.rank = p.classifyAgainst(h.task, p.getTenant(h.task.Tenant), applicant)
 		h.setPermissions(c.now, task, c.rank, limit)
+		h.canEvict = h.canLose && (limit != forceNone || c.evictsOverruns)
 		isProtected := h.rank == classCritical || c.rank == classOverShare && h.rank != classOverShare
 		if canRelocate && h.isRunning && !isProtected && p.isRelocatable(c.now, h.task, task) {
 			h.isRelocatable, h.canLose, h.canYield = true, true, true
@@ -203,7 +231,7 @@ func (c *cellPlan) isBetterThan(other *cellPlan) bool {
 // and decision. It returns the next revisions of the tasks that yield.
 func (c *cellPlan) admit(task *ledgerpb.Task) []*ledgerpb.Task {
 	displaced := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-	c.budget.RemoveProfile(c.incoming)
+	c.removeIncoming()
 	why := findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)
 	c.planner.assignProfile(c.now, task, c.cell, c.incoming)
 	decideWithCause(c.now, task, why)

@@ -25,7 +25,7 @@ func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 		})
 	}
 	toMicrojoules := func(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
-	held = &ledgerpb.Quota{RunningPower: owner.power, CriticalPower: owner.criticalPower, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}
+	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}
 	refused := p.getRecentShortfall(name)
 	return held, &ledgerpb.Quota{RunningPower: power, ReservedWork: toMicrojoules(work), LiveTasks: refused.taskCount, StorageBytes: refused.storageBytes}
 }

@@ -19,7 +19,7 @@ const DefaultLiveTasks = 1_000_000
 // A task counts against the limit on live tasks once more for each specBytesPerTask of its spec, which bounds a tenant's memory.
 const specBytesPerTask = 1024
 
-// A tenant's share of the fleet's power is its weight over the weights of all
+// A tenant's share of each of the fleet's resources is its weight over the weights of all
 // tenants with live tasks. Among thousands of tenants that would be less than
 // one job, so each unit of weight is worth at least a minimum share.
 const (
@@ -27,7 +27,7 @@ const (
 	minCriticalSharePercent = 5
 	// A tenant loses started work to others only beyond a share with the minimum minDominantPercent.
 	minDominantPercent = 25
-	// maxCriticalPercent of the fleet's power can have the critical class, so a 35% cut spares it.
+	// maxCriticalPercent of the fleet can have the critical class, so a 35% cut spares it.
 	maxCriticalPercent = 60
 )
 
@@ -43,32 +43,34 @@ const (
 	classCritical
 )
 
-// tenant is the usage of a tenant with live tasks. Power is the requested
-// power of the tasks that hold a reservation, present or future.
+// tenant is the usage of a tenant with live tasks.
 type tenant struct {
 	name      string
 	weight    int64
 	liveTasks int64
 	// specWeight is how many more tasks the large specs count as, one for each specBytesPerTask.
-	specWeight           int64
-	power, criticalPower int64
-	// startedPower leaves out the future reservations.
-	startedPower int64
+	specWeight int64
+	// These sum getUsage. critical has only the critical tasks, and started leaves out the future reservations.
+	reserved, critical, started timeline.Load
 	// reservedWork is in millijoules, so that the sum cannot overflow.
 	reservedWork int64
 	// demoted holds the waiters that were set aside because of a share or a quota.
 	demoted      *btree.BTreeG[queueItem]
 	isUnderShare bool
+	// overQuotaCounts counts the waiters in tierOverQuota by priority. Its last element is always 0.
+	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
+	// quotaHolders has, by id, the tasks from which a critical one can take quota. It is nil without a hard quota.
+	quotaHolders map[uint64]quotaHolder
 }
 
 type tenantIndex struct {
-	byName        hashindex.Names[tenant]
-	totalWeight   int64
-	criticalPower int64
+	byName      hashindex.Names[tenant]
+	totalWeight int64
+	critical    timeline.Load
 	// underShare lists the tenants with demoted waiters whose usage has fallen.
 	underShare []*tenant
-	// largest is the tenant that had the most power when it last gained some. It may be nil.
-	largest *tenant
+	// largest has, for each resource, the tenant that had the most when it last gained some, or nil.
+	largest [timeline.ResourceCount]*tenant
 }
 
 // quota is a tenant's quota with the defaults filled in. Zero is unlimited, or for criticalPower the share.
@@ -105,25 +107,34 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 	if owner.liveTasks == 0 {
 		index.byName.Put(owner.name, owner)
 		index.totalWeight += owner.weight
+		p.resetQuotaHolders(owner)
 	}
 	if old == nil {
 		owner.specWeight += int64(task.Spec.SizeVT() / specBytesPerTask)
 	} else if task == nil {
 		owner.specWeight -= int64(old.Spec.SizeVT() / specBytesPerTask)
 	}
-	power, work := owner.power, owner.reservedWork
+	power, slotCount, work := owner.reserved.Power, owner.reserved.Slots, owner.reservedWork
 	index.countTask(owner, old, -1)
 	index.countTask(owner, task, 1)
 	if owner.liveTasks == 0 {
 		index.byName.Delete(owner.name)
 		index.totalWeight -= owner.weight
-	} else if owner.power < power || owner.reservedWork < work {
+	} else if owner.reserved.Power < power || owner.reserved.Slots < slotCount || owner.reservedWork < work {
 		index.markUnderShare(owner)
 	}
-	if index.largest == nil || owner.power > index.largest.power {
-		index.largest = owner
+	if task != nil {
+		index.updateLargest(owner)
 	}
 	return owner
+}
+
+func (t *tenantIndex) updateLargest(owner *tenant) {
+	for resource, amount := range owner.reserved.ToArray() {
+		if largest := t.largest[resource]; largest != owner && amount > 0 && (largest == nil || amount > largest.reserved.Get(timeline.Resource(resource))) {
+			t.largest[resource] = owner
+		}
+	}
 }
 
 func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) {
@@ -131,18 +142,39 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		return
 	}
 	owner.liveTasks += sign
-	if !holdsReservation(task) {
-		return
-	}
-	owner.power += sign * task.Spec.Power
+	usage := getUsage(task).Times(sign)
+	owner.reserved = owner.reserved.Plus(usage)
 	if ledger.IsStarted(task) {
-		owner.startedPower += sign * task.Spec.Power
+		owner.started = owner.started.Plus(usage)
 	}
-	owner.reservedWork += sign * computeQuotaWork(task)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
-		owner.criticalPower += sign * task.Spec.Power
-		t.criticalPower += sign * task.Spec.Power
+		owner.critical = owner.critical.Plus(usage)
+		t.critical = t.critical.Plus(usage)
 	}
+	if holdsReservation(task) {
+		owner.reservedWork += sign * computeQuotaWork(task)
+		owner.countQuotaHolder(task, sign)
+	}
+}
+
+// getShareLoad returns what a job with a reservation counts against its tenant's share.
+func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
+	load := ledger.GetInstanceFootprint(spec)
+	load.Power, load.Heat, load.Storage = spec.Power, spec.Heat, ledger.RequiredCopies*ledger.ComputeReservedBytes(spec)
+	return load
+}
+
+// getUsage returns what the task counts against its tenant's share now. An instance without a reservation has only its footprint.
+func getUsage(task *ledgerpb.Task) timeline.Load {
+	if holdsReservation(task) {
+		return getShareLoad(task.Spec)
+	}
+	if !ledger.IsStarted(task) {
+		return timeline.Load{}
+	}
+	usage := getShareLoad(task.Spec)
+	usage.Power, usage.Heat = 0, 0
+	return usage
 }
 
 // holdsReservation reports whether the task has a reservation on its cell or on the target of its move.
@@ -176,13 +208,18 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 			p.fleet.markChanged(cell)
 		}
 	}
+	isIndexIncomplete := false
 	for _, name := range names {
 		if owner := p.tenants.byName.Get(name); owner != nil {
 			weight := p.getQuota(name).weight
 			p.tenants.totalWeight += weight - owner.weight
 			owner.weight = weight
 			p.tenants.markUnderShare(owner)
+			isIndexIncomplete = p.resetQuotaHolders(owner) || isIndexIncomplete
 		}
+	}
+	if isIndexIncomplete {
+		p.indexQuotaHolders()
 	}
 }
 
@@ -193,24 +230,40 @@ func (p *Planner) computeShare(owner, applicant *tenant, minPercent int64) int64
 	if applicant.liveTasks == 0 {
 		totalWeight += applicant.weight
 	}
-	return max(timeline.MulDiv(p.fleet.power, owner.weight, totalWeight), p.fleet.power/100*min(50, minPercent*owner.weight))
+	return max(timeline.MulDiv(p.fleet.capacity.Power, owner.weight, totalWeight), p.fleet.capacity.Power/100*min(50, minPercent*owner.weight))
 }
 
-// isCrowdedOut reports whether owner holds less than its share while another tenant dominates the fleet.
+// reachesShare reports whether load has, of any resource, at least the part of the fleet that powerShare is of its power.
+func (f *fleet) reachesShare(load timeline.Load, powerShare int64) bool {
+	capacity := f.capacity.ToArray()
+	for resource, amount := range load.ToArray() {
+		if amount > 0 && !isRatioGreater(powerShare, f.capacity.Power, amount, capacity[resource]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCrowdedOut reports whether owner holds less than its share of every resource while another tenant dominates one.
 func (p *Planner) isCrowdedOut(owner *tenant) bool {
-	largest := p.tenants.largest
-	if largest == nil || largest == owner || largest.power == 0 {
+	for _, largest := range p.tenants.largest {
+		if largest != nil && largest != owner && p.fleet.reachesShare(largest.reserved, 1+p.computeShare(largest, owner, minDominantPercent)) {
+			return !p.fleet.reachesShare(owner.reserved, p.computeShare(owner, owner, minSharePercent))
+		}
+	}
+	return false
+}
+
+// isWithinCriticalShare reports whether the critical tasks of owner and of all tenants, apart from ownUsage, are within their caps.
+func (p *Planner) isWithinCriticalShare(owner, applicant *tenant, ownUsage timeline.Load) bool {
+	if p.fleet.reachesShare(p.tenants.critical.Minus(ownUsage), p.fleet.capacity.Power/100*maxCriticalPercent) {
 		return false
 	}
-	return largest.power > p.computeShare(largest, owner, minDominantPercent) && owner.power < p.computeShare(owner, owner, minSharePercent)
-}
-
-// getOwnPower returns what the task contributes to its tenant's power.
-func getOwnPower(task *ledgerpb.Task) int64 {
-	if !holdsReservation(task) {
-		return 0
+	others := owner.critical.Minus(ownUsage)
+	if limit := p.getQuota(owner.name).criticalPower; limit != 0 {
+		return others.Power == 0 || others.Power < limit
 	}
-	return task.Spec.Power
+	return !p.fleet.reachesShare(others, p.computeShare(owner, applicant, minCriticalSharePercent))
 }
 
 // classify returns the class of the task. Only the tenant's other tasks count
@@ -224,20 +277,16 @@ func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant)
 	if ledger.IsOverrunning(task) {
 		return classOverrun
 	}
-	ownPower := getOwnPower(task)
-	isWithin := func(power, limit int64) bool { return power == ownPower || power-ownPower < limit }
-	priority := task.Spec.Priority
-	if priority == umbrav1.Priority_PRIORITY_CRITICAL &&
-		isWithin(p.tenants.criticalPower, p.fleet.power/100*maxCriticalPercent) &&
-		isWithin(owner.criticalPower, cmp.Or(p.getQuota(owner.name).criticalPower, p.computeShare(owner, applicant, minCriticalSharePercent))) {
+	priority, ownUsage := task.Spec.Priority, getUsage(task)
+	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(owner, applicant, ownUsage) {
 		return classCritical
 	}
-	power := owner.startedPower
+	usage := owner.started
 	if isBooked(task) {
-		power = owner.power
+		usage = owner.reserved
 	}
 	switch {
-	case (p.tenants.totalWeight > owner.weight || applicant != owner) && !isWithin(power, p.computeShare(owner, applicant, minSharePercent)):
+	case (p.tenants.totalWeight > owner.weight || applicant != owner) && p.fleet.reachesShare(usage.Minus(ownUsage), p.computeShare(owner, applicant, minSharePercent)):
 		return classOverShare
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
 		return classBatch
@@ -251,6 +300,9 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 		return cause{}, false
 	}
 	why, isExceeded := p.getQuota(owner.name).check(task, owner)
+	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
+		why, isExceeded = cause{umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0}, true
+	}
 	if isExceeded {
 		p.noteShortfall(owner.name, shortfall{})
 	}
@@ -260,7 +312,7 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 // check returns the limit that the task would exceed on top of the usage of owner, if any.
 func (limits quota) check(task *ledgerpb.Task, owner *tenant) (cause, bool) {
 	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
-	if available := limits.runningPower - owner.power; limits.runningPower > 0 && task.Spec.Power > available {
+	if available := limits.runningPower - owner.reserved.Power; limits.runningPower > 0 && task.Spec.Power > available {
 		return cause{reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)}, true
 	}
 	work := computeQuotaWork(task)

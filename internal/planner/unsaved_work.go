@@ -62,7 +62,7 @@ func computeNewInstanceWork(now int64, task *ledgerpb.Task) int64 {
 // computeLatestHandoff returns the last time at which the target of a move that begins at now can take over and meet the deadline.
 func computeLatestHandoff(now int64, task *ledgerpb.Task) int64 {
 	spec, work := task.Spec, computeRemainingWork(now, task)+estimateLostWork(now, task, interruptionMove)
-	return spec.Deadline - timeline.DivideUp(work, spec.Power) - getPaddingTime(spec) - minFinishMargin
+	return spec.Deadline - timeline.DivideUp(work, spec.Power) - getPaddingTime(task) - minFinishMargin
 }
 
 // computeWaitEnd returns until when a task that lacks a reservation waits on its own cell

@@ -184,6 +184,18 @@ func (m *LimitModel) GetNextForecastTime(cellIndex int, after time.Duration) tim
 	return next
 }
 
+// GetNextPublicationTime returns when a publisher next has news after the time after, or Never:
+// a forecast that differs, or the observation of a rise, without which the planner withdraws that rise.
+func (m *LimitModel) GetNextPublicationTime(cellIndex int, after time.Duration) time.Duration {
+	next, forecast := m.GetNextForecastTime(cellIndex, after), m.GetForecast(cellIndex, after)
+	for index, step := range forecast[1:] {
+		if previous := forecast[index]; step.PowerMilliwatts > previous.PowerMilliwatts || step.HeatMilliwatts > previous.HeatMilliwatts {
+			return min(next, step.Start)
+		}
+	}
+	return next
+}
+
 // IsInShadow reports whether a cell's platform is in the Earth's shadow. It is false without orbits.
 func (m *LimitModel) IsInShadow(cellIndex int, at time.Duration) bool {
 	eclipses := m.getEclipseCurve(cellIndex, at)

@@ -86,8 +86,6 @@ type Core struct {
 	// runInBackground, if set, calls its argument on another goroutine. The workers use it.
 	runInBackground                  func(func())
 	encodingWorker, publishingWorker worker
-	// executor, if set, lets the planner use other goroutines.
-	executor planner.Executor
 	// isUpgraded is Config.IsUpgraded. The encoding worker calls it.
 	isUpgraded func() bool
 

@@ -101,7 +101,6 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(err, r.store.Close())
 	}
 	r.core.SetLog(r.group)
-	r.core.executor = runConcurrently
 	if config.IsUpgraded != nil {
 		r.core.isUpgraded = config.IsUpgraded
 	}

@@ -34,7 +34,6 @@ func (c *Core) rewindIfAhead() {
 
 // startPlanner makes the planner that of a leader.
 func (c *Core) startPlanner() {
-	c.planner.SetExecutor(c.executor)
 	c.planner.BecomeLeader(c.getTime())
 	c.firstTickTime = c.getTime() + firstTickDelay
 }

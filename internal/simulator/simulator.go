@@ -261,7 +261,7 @@ func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {
 		cell := &s.cells[cellIndex]
 		isInShadow := s.model.IsInShadow(cellIndex, elapsed)
 		if isRefreshDue || cell.forecastTime <= elapsed || isInShadow != cell.isInShadow {
-			cell.isInShadow, cell.forecastTime = isInShadow, s.model.GetNextForecastTime(cellIndex, elapsed)
+			cell.isInShadow, cell.forecastTime = isInShadow, s.model.GetNextPublicationTime(cellIndex, elapsed)
 			s.queuePublication(cellIndex, now)
 		}
 		if limits := cell.thermal.derate(s.model.GetLimits(cellIndex, elapsed)); limits != cell.limits {

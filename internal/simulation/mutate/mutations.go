@@ -32,7 +32,7 @@ func listMutations() []mutation {
 		{name: "budget-recheck", edits: []edit{removeBudgetRecheck}},
 		{name: "budget-recheck-and-shedding", edits: []edit{
 			removeBudgetRecheck,
-			{"planner/cut.go", "update.revisions = plan.listRevisions(", "_ = plan.listRevisions("},
+			{"planner/cut.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
 		{name: "deadline-wake-up", edits: []edit{
 			{"planner/backlog.go", "alarm: computeExpiry(task),", "alarm: Never,"},
