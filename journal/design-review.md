@@ -78,8 +78,6 @@ by layer, and the files that had two jobs or half of one were split or merged. `
 
 ## Left as it is
 
-- An artifact cannot be deleted before the deadline of any task that named it, even a finished one. Releasing it earlier
-  needs the ledger of one shard to know the tasks of the others.
 - No quota bounds a tenant's finished tasks, so one that floods can fill the servers' disks within the retention. Replicas
   expire records at their own times, which a quota in the ledger cannot depend on. An alert now warns six hours ahead.
 - A tenant's calls are bounded in number and in size, but not in the product of the two while they are being received.

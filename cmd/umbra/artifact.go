@@ -111,7 +111,7 @@ func newArtifactListCommand() *cobra.Command {
 func newArtifactDeleteCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:     "delete NAME",
-		Short:   "Delete an artifact, once the deadlines of the tasks that use it have passed",
+		Short:   "Delete an artifact that no unfinished task uses",
 		Example: "  umbra artifact delete scene.png",
 		Args:    cobra.ExactArgs(1),
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {

@@ -154,7 +154,7 @@ func (s *sensor) run() {
 func (s *sensor) runStream() (wasAttached bool, err error) {
 	a := s.agent
 	connection, err := grpc.NewClient("passthrough:///"+a.HardwareAddress,
-		client.NewDialOptions(a.Credentials.NewClientConfig(pki.ExpectRole(pki.RoleHardware)))...)
+		append(client.NewDialOptions(nil), a.Credentials.NewDialOption(pki.ExpectRole(pki.RoleHardware)))...)
 	if err != nil {
 		return false, err
 	}

@@ -16,6 +16,7 @@ import (
 func TestOnlyUnfinishedTasksKeepAnArtifact(t *testing.T) {
 	t.Parallel()
 	cluster, ctx := clustertest.Start(t, devcluster.NewShape(3, 1)), t.Context()
+	artifacts := umbrav1.NewArtifactServiceClient(cluster.Tenant)
 	submit := func(name string, watts float64) *umbrav1.Task {
 		requireValue(cluster.Tenant.UploadArtifact(ctx, "", name, strings.NewReader("data"), 4, nil))
 		spec := newSpecWithEnvironment("")
@@ -24,12 +25,16 @@ func TestOnlyUnfinishedTasksKeepAnArtifact(t *testing.T) {
 		return requireValue(cluster.Tenant.Submit(ctx, name, spec))
 	}
 	deleteArtifact := func(name string) error {
-		return getError(umbrav1.NewArtifactServiceClient(cluster.Tenant).DeleteArtifact(ctx, &umbrav1.DeleteArtifactRequest{Name: name}))
+		return getError(artifacts.DeleteArtifact(ctx, &umbrav1.DeleteArtifactRequest{Name: name}))
 	}
 	if rejected, pending := submit("rejected", 1e5), submit("pending", 10); rejected.State != umbrav1.TaskState_TASK_STATE_REJECTED || pending.State != umbrav1.TaskState_TASK_STATE_PENDING {
 		t.Fatalf("the states are %s and %s, expected rejected and pending", rejected.State, pending.State)
 	}
+	submit("swept", 1e5)
 	requireCode(t, codes.OK, deleteArtifact("rejected"))
+	clustertest.WaitUntil(t, "the sweep has removed the pin of a rejected task", func() bool {
+		return requireValue(artifacts.GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: "swept"})).Artifact.PinnedUntil == nil
+	})
 	requireCode(t, codes.FailedPrecondition, deleteArtifact("pending"))
 	requireValue(cluster.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "pending"}))
 	requireCode(t, codes.OK, deleteArtifact("pending"))

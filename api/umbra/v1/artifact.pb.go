@@ -32,7 +32,7 @@ type Artifact struct {
 	Complete  bool                   `protobuf:"varint,4,opt,name=complete,proto3" json:"complete,omitempty"`
 	CreatedAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
-	// The latest deadline of the tasks that have named it as an input.
+	// The latest deadline of the unfinished tasks that name it as an input. It falls within a minute of a task's end.
 	PinnedUntil *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pinned_until,json=pinnedUntil,proto3" json:"pinned_until,omitempty"`
 	// Cells with a verified copy.
 	Holders       []string `protobuf:"bytes,8,rep,name=holders,proto3" json:"holders,omitempty"`

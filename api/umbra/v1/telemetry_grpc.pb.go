@@ -31,7 +31,8 @@ const (
 type TelemetryServiceClient interface {
 	// PublishTelemetry returns once every cell's publication, and the shedding
 	// that it forces, has committed or was dropped as older than the cell's
-	// last one. It is safe to resend.
+	// last one. It is safe to resend. A cell that is bound to another publisher
+	// gives permission_denied, after the other cells have committed.
 	PublishTelemetry(ctx context.Context, in *PublishTelemetryRequest, opts ...grpc.CallOption) (*PublishTelemetryResponse, error)
 }
 
@@ -62,7 +63,8 @@ func (c *telemetryServiceClient) PublishTelemetry(ctx context.Context, in *Publi
 type TelemetryServiceServer interface {
 	// PublishTelemetry returns once every cell's publication, and the shedding
 	// that it forces, has committed or was dropped as older than the cell's
-	// last one. It is safe to resend.
+	// last one. It is safe to resend. A cell that is bound to another publisher
+	// gives permission_denied, after the other cells have committed.
 	PublishTelemetry(context.Context, *PublishTelemetryRequest) (*PublishTelemetryResponse, error)
 	mustEmbedUnimplementedTelemetryServiceServer()
 }
