@@ -10,6 +10,7 @@ import (
 	"io"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -50,7 +51,13 @@ func Open(credentialsDirectory string) (*Node, error) {
 	return &Node{umbrav1.NewTelemetryServiceClient(connection), credentials, connection}, nil
 }
 
-// NewServerConfig returns the TLS configuration of a gRPC server for HardwareService. It admits only agents.
+// NewServerOption returns the credentials of a gRPC server for HardwareService. They admit only
+// agents, and close a connection once its certificate expires, is revoked or loses its authority.
+func (n *Node) NewServerOption() grpc.ServerOption {
+	return n.credentials.NewServerOption(pki.ExpectRole(pki.RoleAgent))
+}
+
+// NewServerConfig returns a TLS configuration that admits only agents. It checks a certificate only in the handshake, so prefer NewServerOption.
 func (n *Node) NewServerConfig() *tls.Config {
 	return n.credentials.NewServerConfig(pki.ExpectRole(pki.RoleAgent))
 }

@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -62,7 +61,7 @@ func runAdapter(ctx context.Context, o options) error {
 		return err
 	}
 	latest := newLatestTelemetry()
-	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(node.NewServerConfig())))
+	server := grpc.NewServer(node.NewServerOption())
 	umbrav1.RegisterHardwareServiceServer(server, &sensor{latest: latest})
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -73,13 +73,25 @@ func (c *Credentials) NewDialOption(verifier Verifier) grpc.DialOption {
 	return grpc.WithTransportCredentials(watchingTransport{credentials.NewTLS(c.NewClientConfig(verifier)), c})
 }
 
+// NewServerOption makes a gRPC server admit the nodes that verifier accepts, and watch each connection.
+func (c *Credentials) NewServerOption(verifier Verifier) grpc.ServerOption {
+	return grpc.Creds(watchingTransport{credentials.NewTLS(c.NewServerConfig(verifier)), c})
+}
+
 type watchingTransport struct {
 	credentials.TransportCredentials
 	node *Credentials
 }
 
 func (t watchingTransport) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	connection, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, raw)
+	return t.watch(t.TransportCredentials.ClientHandshake(ctx, authority, raw))
+}
+
+func (t watchingTransport) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return t.watch(t.TransportCredentials.ServerHandshake(raw))
+}
+
+func (t watchingTransport) watch(connection net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
 	if err != nil {
 		return nil, nil, err
 	}
