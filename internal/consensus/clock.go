@@ -81,6 +81,7 @@ func (n *Node) checkClock(now Instant) {
 	// steppedCount is the part of agreeingCount whose trusted time has not followed the wall clock either.
 	// If that is a minority, it is this replica's monotonic clock that is wrong, as after a suspension of its host.
 	var agreeingCount, steppedCount, disagreeingCount int
+	var peerStep int64
 	for _, name := range voters {
 		switch peer := n.peers.getPeer(name); {
 		case name == n.name:
@@ -89,7 +90,7 @@ func (n *Node) checkClock(now Instant) {
 		case !peer.clock.agreesWith(origin):
 			disagreeingCount++
 		case peer.pong.GetClockStepNanoseconds() != 0:
-			agreeingCount, steppedCount = agreeingCount+1, steppedCount+1
+			agreeingCount, steppedCount, peerStep = agreeingCount+1, steppedCount+1, peer.pong.GetClockStepNanoseconds()
 		default:
 			agreeingCount++
 		}
@@ -101,6 +102,11 @@ func (n *Node) checkClock(now Instant) {
 		clock.origin += int64(max(-maxSlewPerTick, min(drift, maxSlewPerTick)))
 	case steppedCount >= majority && clock.isStepRecent(now):
 		clock.isVouched, isTrusted = true, true
+	case steppedCount >= majority && clock.origin == 0 && peerStep != 0:
+		// This replica has started during a step, and takes the time that its peers have kept.
+		clock.origin, clock.isVouched, isTrusted = origin-peerStep, true, true
+	case agreeingCount >= majority && steppedCount+disagreeingCount >= majority && clock.isStepRecent(now):
+		// The next samples of the disagreeing peers may show the same step.
 	case agreeingCount >= majority:
 		if step != 0 {
 			clock.previousOrigin, clock.step = clock.origin, 0

@@ -77,9 +77,9 @@ func IsEvacuating(cell *ledgerpb.Cell) bool {
 	return cell.GetDraining() || cell.GetTelemetry().GetDegraded()
 }
 
-// MustMoveJobs reports whether jobs must leave the cell. Without a sensor it keeps its copies.
+// MustMoveJobs reports whether jobs must leave the cell. Without a sensor, or in quarantine, it keeps its copies.
 func MustMoveJobs(cell *ledgerpb.Cell) bool {
-	return IsEvacuating(cell) || cell.GetAgent().GetSensorLost()
+	return IsEvacuating(cell) || cell.GetAgent().GetSensorLost() || IsQuarantined(cell)
 }
 
 // IsDurable reports whether a copy on the cell counts toward the required copies.

@@ -136,12 +136,12 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
-		p.setRetry(w, now)
+		p.setRetry(w, max(now, task.Restart.GetNotBefore()))
 	}
 	p.backlog.spreadRejection(w, task)
 	p.backlog.alarms.Set(w.newItem(w.alarm))
 	switch {
-	case isAwaitingApproval(task) || ledger.IsStarted(task) || task.Spec.EarliestStart > now:
+	case isAwaitingApproval(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
 	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
 		p.setTier(w, task, p.findTier(task, owner))
 	default:
@@ -196,8 +196,10 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 		delay = min(age, w.alarm-now) / rescueRetryDivisor
 	}
 	retry := now + max(minRetryDelay, delay)
-	if earliestStart := task.Spec.EarliestStart; earliestStart > now {
-		retry = min(retry, earliestStart)
+	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
+		if changeTime > now {
+			retry = min(retry, changeTime)
+		}
 	}
 	if bookingTime := p.computeBookingTime(task, p.classify(task, w.owner)); bookingTime > now {
 		retry = min(retry, bookingTime)

@@ -26,6 +26,9 @@ func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration
 		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 			record.Name, record.Platform, registration.Platform)
 	}
+	if cell != nil && c.mustYield(now, cell, registration.Agent) {
+		return c.refuseDuplicate(now, cell, registration.Agent)
+	}
 	c.heartbeats[record.Name] = now
 	previous, agent := record.Agent, registration.Agent
 	if previous.GetSensorLost() {
@@ -34,13 +37,17 @@ func (c *custodian) registerAgent(now int64, registration *ledgerpb.Registration
 	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
 		return &ledgerpb.Result{}
 	}
-	record.Agent, record.Liveness = agent, ledgerpb.Liveness_LIVENESS_CONNECTED
-	if previous == nil || previous.DiskId != record.Agent.GetDiskId() {
+	if previous == nil || previous.DiskId != agent.GetDiskId() {
 		record.Incarnation++
+		record.Quarantine = nil
+	}
+	if record.Agent = agent; !isFencedForDisk(record) {
+		record.Liveness = ledgerpb.Liveness_LIVENESS_CONNECTED
 	}
 	transaction := c.planner.newTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if previous != nil && previous.BootId != record.Agent.GetBootId() {
+		c.recordReplacement(record, previous)
 		transaction.Tasks = c.restartLostInstances(now, cell, registration.Retained)
 	}
 	return c.planner.commitResult(transaction, &ledgerpb.Result{})

@@ -1,7 +1,8 @@
 package planner
 
 import (
-	"maps"
+	"cmp"
+	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -42,6 +43,8 @@ type custodian struct {
 	requiredCopies, requiredPlatforms int
 	// artifactUsage sums each tenant's artifacts.
 	artifactUsage map[string]artifactUsage
+	health        cellHealth
+	duplicates    duplicateAgents
 
 	// The remaining fields are local to one term of leadership.
 	heartbeats   map[string]int64
@@ -54,8 +57,6 @@ type custodian struct {
 	recoveries map[string][]recovery
 	// penalizedUntil holds the cells that recently failed a transfer.
 	penalizedUntil map[string]int64
-	// diskFaultUntil holds the cells that recently could not write to their own disk.
-	diskFaultUntil map[string]int64
 	// moveRetryTimes holds the tasks whose move recently failed or found no target.
 	moveRetryTimes map[uint64]int64
 }
@@ -69,7 +70,8 @@ func newCustodian(p *Planner) *custodian {
 		artifactUsage:    map[string]artifactUsage{},
 		heartbeats:       map[string]int64{},
 		penalizedUntil:   map[string]int64{},
-		diskFaultUntil:   map[string]int64{},
+		health:           cellHealth{series: map[seriesKey]failureSeries{}},
+		duplicates:       duplicateAgents{refusals: map[string]refusalSpan{}},
 		moveRetryTimes:   map[uint64]int64{},
 		recoveries:       map[string][]recovery{},
 	}
@@ -94,6 +96,9 @@ func (c *custodian) observe(change *ledger.Change) {
 }
 
 func (c *custodian) observeCell(old, cell *ledgerpb.Cell) {
+	name := cmp.Or(cell, old).Name
+	c.health.observeCell(name, cell)
+	c.duplicates.observeCell(name, cell)
 	if cell == nil {
 		c.platforms.removeCell(old)
 		c.evacuatingCells.Delete(old.Name)
@@ -104,7 +109,7 @@ func (c *custodian) observeCell(old, cell *ledgerpb.Cell) {
 	}
 	mustMoveJobs := ledger.MustMoveJobs(cell)
 	if mustMoveJobs == ledger.MustMoveJobs(old) && ledger.IsEvacuating(cell) == ledger.IsEvacuating(old) &&
-		cell.Liveness == old.GetLiveness() && cell.Incarnation == old.GetIncarnation() {
+		ledger.IsQuarantined(cell) == ledger.IsQuarantined(old) && cell.Liveness == old.GetLiveness() && cell.Incarnation == old.GetIncarnation() {
 		return
 	}
 	if mustMoveJobs {
@@ -139,6 +144,7 @@ func (c *custodian) observeTask(old, task *ledgerpb.Task) {
 }
 
 func (c *custodian) observeObject(old, object *ledgerpb.Object) {
+	c.health.observeCopies(old, object)
 	c.countObject(old, -1)
 	c.countObject(object, 1)
 	if object == nil {
@@ -174,7 +180,8 @@ func (c *custodian) countObject(object *ledgerpb.Object, sign int) {
 func (c *custodian) becomeLeader(now int64) {
 	clear(c.heartbeats)
 	clear(c.penalizedUntil)
-	clear(c.diskFaultUntil)
+	clear(c.health.series)
+	clear(c.duplicates.refusals)
 	clear(c.recoveries)
 	clear(c.moveRetryTimes)
 	c.leaderSince, c.lastScan = now, now
@@ -184,17 +191,26 @@ func (c *custodian) becomeLeader(now int64) {
 func (c *custodian) tick(now int64) {
 	if now >= c.lastScan+scanInterval {
 		c.scanLiveness(now)
-		maps.DeleteFunc(c.diskFaultUntil, func(_ string, endTime int64) bool { return endTime <= now })
+		for _, name := range slices.Concat(c.health.quarantinedCells.Keys(), c.duplicates.alarmedCells.Keys()) {
+			c.livenessQueue.push(name)
+		}
 		for _, name := range c.evacuatingCells.Keys() {
 			c.evacuationQueue.push(name)
 		}
 		c.lastScan, c.isMovePassDue = now, true
 	}
-	c.serveCells(now, &c.livenessQueue, c.checkLiveness)
+	c.serveCells(now, &c.livenessQueue, c.checkCell)
 	c.serveCells(now, &c.holderQueue, c.scheduleRepairs)
 	c.abortStalledMoves(now)
 	c.serveCells(now, &c.evacuationQueue, c.evacuate)
 	c.repairDueObjects(now)
+}
+
+// checkCell commits what the passage of time implies for a cell that is silent, quarantined or duplicated.
+func (c *custodian) checkCell(now int64, cell *ledger.Cell) {
+	c.checkLiveness(now, cell)
+	c.checkQuarantine(now, cell)
+	c.checkDuplicate(now, cell)
 }
 
 // serveCells calls serve for the first cell of queue, and for further ones while effort is left.
@@ -249,6 +265,8 @@ func (c *custodian) execute(now int64, command *ledgerpb.Command) *ledgerpb.Resu
 		return c.reconcileInventory(now, cellName, kind.Inventory)
 	case *ledgerpb.Report_Sensor:
 		return c.recordSensorLoss(now, cellName, kind.Sensor.GetLost())
+	case *ledgerpb.Report_Disk:
+		return c.recordDiskStatus(now, cellName, kind.Disk.GetFault())
 	case *ledgerpb.Report_ReplicaFailure:
 		return c.replaceFailedReplica(now, cellName, kind.ReplicaFailure)
 	}

@@ -78,7 +78,7 @@ func (c *custodian) scanLiveness(now int64) {
 func (c *custodian) findReachability(now int64, cell *ledger.Cell) ledgerpb.Liveness {
 	isConnected := cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 	switch {
-	case !isConnected && cell.Record.Agent != nil && c.isResponsive(now, cell):
+	case !isConnected && cell.Record.Agent != nil && !isFencedForDisk(cell.Record) && c.isResponsive(now, cell):
 		return ledgerpb.Liveness_LIVENESS_CONNECTED
 	case isConnected && c.getSilence(now, cell) >= unreachableTimeout:
 		return ledgerpb.Liveness_LIVENESS_UNREACHABLE

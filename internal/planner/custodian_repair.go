@@ -162,7 +162,7 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 	}
 	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
 		cell := c.state.Cell(replica.Cell)
-		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && lacksTransferHeat(now, cell)) {
+		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}
 		return !isInUse(task, replica) && (!c.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
@@ -307,12 +307,10 @@ func (c *custodian) replaceFailedReplica(now int64, cellName string, report *led
 	if report.FailedCell != "" {
 		c.penalizedUntil[report.FailedCell] = now + penaltyDuration
 	}
-	if report.FailedCell == cellName {
-		c.diskFaultUntil[cellName] = now + diskFaultDuration
-	}
+	defer c.recordCopyFailure(now, cellName, report.FailedCell, report.ObjectId)
 	object := proto.CloneOf(old)
 	for _, replica := range object.Replicas {
-		isFailed := replica.Cell == report.FailedCell || !c.isConnected(replica.Cell) || lacksTransferHeat(now, c.state.Cell(replica.Cell))
+		isFailed := replica.Cell == report.FailedCell || !c.isConnected(replica.Cell) || cannotReceive(now, c.state.Cell(replica.Cell))
 		if isFailed && !isInUse(task, replica) {
 			replica.Retiring, replica.Fetching = true, false
 		}

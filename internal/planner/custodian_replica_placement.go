@@ -14,8 +14,6 @@ import (
 const (
 	// penaltyDuration is for how long a cell that failed a transfer is the last choice for a copy.
 	penaltyDuration = 30_000
-	// diskFaultDuration is for how long a cell that could not write to its disk gets no job with data.
-	diskFaultDuration = 10_000
 )
 
 const (
@@ -37,9 +35,6 @@ func (c *custodian) editObject(now int64, task *ledgerpb.Task) *ledgerpb.Object 
 func (c *custodian) canRestore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 	if !ledger.NeedsObject(task.Spec) || task.Cell == cell.Name && ledger.IsStarted(task) {
 		return true
-	}
-	if _, hasFault := c.diskFaultUntil[cell.Name]; hasFault && task.Cell != cell.Name {
-		return false
 	}
 	object := c.state.Object(task.Id)
 	return !c.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || c.hasConnectedHolder(object))
@@ -77,15 +72,15 @@ func (c *custodian) isConnected(cellName string) bool {
 	return c.state.Cell(cellName).Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED
 }
 
-// lacksTransferHeat reports whether the cell's agent holds every incoming transfer at a
-// rate of zero: it has no sensor, or its heat limit leaves nothing beside the safety share.
-func lacksTransferHeat(now int64, cell *ledger.Cell) bool {
-	return cell.Record.Agent.GetSensorLost() || cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0
+// cannotReceive reports whether a transfer to the cell would stall: it is quarantined, or its agent holds
+// the rate at zero because it has no sensor or its heat limit leaves nothing beside the safety share.
+func cannotReceive(now int64, cell *ledger.Cell) bool {
+	return ledger.IsQuarantined(cell.Record) || cell.Record.Agent.GetSensorLost() || cell.Record.Telemetry.GetTransferHeat() > 0 && cell.Timeline.At(now).Limit.Heat == 0
 }
 
 // canTakeCopy reports whether the cell may be designated as a holder.
 func canTakeCopy(now int64, cell *ledger.Cell) bool {
-	return ledger.IsSchedulable(cell.Record) && !lacksTransferHeat(now, cell)
+	return ledger.IsSchedulable(cell.Record) && !cannotReceive(now, cell)
 }
 
 // designate makes the cell an active replica of object, a mutable record, in the next transaction.

@@ -78,6 +78,18 @@ func (d *dataPlane) register(cell string, diskID, bootID uint64, retained ...*pb
 	}}}, pb.Refusal_REFUSAL_NONE)
 }
 
+// replaceDisks restarts the cells' agents on empty disks, after the silence that shows the old ones to be dead.
+func (d *dataPlane) replaceDisks(cells ...string) {
+	for _, cell := range cells {
+		d.silent[cell] = true
+	}
+	d.advance(3_000)
+	for _, cell := range cells {
+		delete(d.silent, cell)
+		d.register(cell, 2, 2)
+	}
+}
+
 func (d *dataPlane) publish(cell string, isDegraded bool) {
 	d.execute(&pb.Command{Kind: &pb.Command_Publish{Publish: &pb.PublishCommand{Publications: []*pb.Publication{{
 		Cell: cell, Platform: cell[:2], Telemetry: &pb.Telemetry{
@@ -329,7 +341,7 @@ func TestWipedHolderVoidsReceiptAndIsRepaired(t *testing.T) {
 	d.checkpoint(id)
 	report := d.newCheckpointReport(id)
 
-	d.register(d.listHolders(id)[1], 2, 2)
+	d.replaceDisks(d.listHolders(id)[1])
 	d.report(report, pb.Refusal_REFUSAL_INSUFFICIENT_COPIES)
 	d.completeFetches(id)
 
@@ -349,7 +361,7 @@ func TestObjectWithOneCopyIsRepairedFirst(t *testing.T) {
 	countMissingCopies := func() [2]int {
 		return [2]int{d.state.Cell("p1-c0").MissingCopyCount(), d.state.Cell("p2-c0").MissingCopyCount()}
 	}
-	d.register("p1-c0", 2, 2)
+	d.replaceDisks("p1-c0")
 	last := d.state.Object(ids[objectCount-1])
 	d.report(&pb.Report{Cell: "p2-c0", Kind: &pb.Report_Copy{Copy: &pb.CopyReport{
 		ObjectId: last.Id, Grant: ledger.FindReplica(last, "p2-c0").Grant, Epoch: last.Content.Epoch, Sequence: last.Content.Sequence,
@@ -377,7 +389,7 @@ func TestTaskFailsWhenEveryCopyIsDestroyed(t *testing.T) {
 	d.checkpoint(id)
 
 	for _, cell := range d.listHolders(id) {
-		d.register(cell, 2, 2)
+		d.replaceDisks(cell)
 	}
 
 	if task := d.state.Task(id); task != nil {
@@ -492,17 +504,21 @@ func TestUnreachableReplicasAreReplacedOnlyWhenCommitWaits(t *testing.T) {
 	}
 }
 
-func TestCellWithDiskFaultGetsNoJobWithDataUntilItExpires(t *testing.T) {
+func TestCellWithDiskFaultGetsNoJobUntilItRecovers(t *testing.T) {
 	d := newDataPlane(t, 2, 1)
-	d.report(newReplicaFailureReport("p0-c0", d.submit("p0-c0"), "p0-c0"), pb.Refusal_REFUSAL_NONE)
+	reportDisk := func(fault string) {
+		d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Disk{Disk: &pb.DiskReport{Fault: fault}}}, pb.Refusal_REFUSAL_NONE)
+	}
+	reportDisk("no space left on device")
 	spec := &pb.Spec{
 		Power: 1e5, MinPower: 1e5, Duration: hour, MaxDuration: hour, MaxAttempts: 1, Deadline: d.now + 10*hour,
 		Priority: umbrav1.Priority_PRIORITY_STANDARD, StateBytes: 1e6, Platforms: []string{"p0"},
 	}
 	task := d.execute(&pb.Command{Kind: &pb.Command_Submit{Submit: &pb.SubmitCommand{Tenant: "t", RequestId: "r", Spec: spec}}}, pb.Refusal_REFUSAL_NONE).Task
-	if task.Status != pb.Status_STATUS_PENDING {
-		t.Fatalf("status during the fault = %v, expected pending", task.Status)
+	if d.advance(minute); d.state.Task(task.Id).Status != pb.Status_STATUS_PENDING {
+		t.Fatalf("task during the fault = %v, expected it pending", d.state.Task(task.Id))
 	}
+	reportDisk("")
 	d.advance(minute)
 	if task = d.state.Task(task.Id); !ledger.IsStarted(task) {
 		t.Errorf("status after the fault = %v, expected started", task.Status)

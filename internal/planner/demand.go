@@ -207,7 +207,8 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (cause, bool) {
-	isEligible := cell.isSchedulable && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") && p.custodian.canRestore(task, cell.Cell)
+	isEligible := cell.isSchedulable && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
+		!p.isAvoided(task, cell) && p.custodian.canRestore(task, cell.Cell)
 	return cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }
 

@@ -60,15 +60,17 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.newTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	if !report.Interrupted {
+	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
+	if !isCellAtFault {
 		block.exitCode, task.ExitCode, task.Failure = report.ExitCode, &block.exitCode, report.Failure
-		if report.ExitCode != 0 || report.Failure != "" {
+		if report.ExitCode != 0 || report.Failure != "" || report.Interrupted {
 			status = ledgerpb.Status_STATUS_FAILED
 			task.FailedAttempts++
 			task.Failure = cmp.Or(report.Failure, fmt.Sprintf("job exited with exit_code=%d", report.ExitCode))
 		}
 	}
-	if report.Interrupted || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
+	defer p.custodian.recordJobOutcome(now, old, report)
+	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
 		}

@@ -12,6 +12,7 @@ func TestFailedAttemptIsRetriedUnderNewEpoch(t *testing.T) {
 	first := s.submit("a", 100, minute, hour, func(spec *pb.Spec) { spec.MaxAttempts = 2 })
 
 	s.execute(newExitCommand(first, &pb.ExitReport{Interrupted: true}))
+	s.advance(firstRestartDelay + avoidanceDuration)
 	expectEqual(t, "failed attempts after an interruption", s.tasks["a"].FailedAttempts, 0)
 	expectEqual(t, "exit of the old epoch", s.tryCommand(newExitCommand(first, &pb.ExitReport{})).Refusal, pb.Refusal_REFUSAL_STALE_EPOCH)
 	s.execute(newExitCommand(s.tasks["a"], &pb.ExitReport{ExitCode: 3}))

@@ -157,8 +157,8 @@ func (c *Core) Step() error {
 		}
 	}
 	c.flushPublisher()
+	c.followClockBack()
 	if c.isLeader() {
-		c.rewindIfAhead()
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
 		}

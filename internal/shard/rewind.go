@@ -10,26 +10,32 @@ import (
 // It exceeds the difference between two leaders whose clocks agree.
 const maxLedgerLead = 3_000
 
-// rewindIfAhead sets ledger time back on a leader that finds it far ahead of its clock. It
-// would otherwise stand still until the clock reached it, and no timeout would expire. A replica of
-// 0.1.0 would stop at such a transaction, so a rolling upgrade must have ended.
-func (c *Core) rewindIfAhead() {
+// followClockBack restarts the timers if the clock has stepped back past them, or none would expire until it reached them again.
+func (c *Core) followClockBack() {
+	isRewound := c.isLeader() && c.rewindLedger()
+	if !isRewound && max(c.lastMaintenanceTime, c.firstTickTime)-c.getTime() <= maxLedgerLead {
+		return
+	}
+	c.planner = planner.New(c.state)
+	c.pipeline.lastProposalTime, c.cutStartTime, c.firstTickTime = 0, 0, 0
+	if c.isLeader() {
+		c.startPlanner()
+		// Agents take the time from a new session at once, and from an open one only after a while.
+		c.addPublisherJob(0, (*publisher).closeSessions)
+	}
+}
+
+// rewindLedger sets ledger time back if it is far ahead of the clock, and reports whether it has.
+// A replica of 0.1.0 would stop at such a transaction, so a rolling upgrade must have ended.
+func (c *Core) rewindLedger() bool {
 	now := c.log.Now().UnixMilli()
 	lead := c.state.Time() - now
 	if lead <= maxLedgerLead || !c.isUpgraded() {
-		return
+		return false
 	}
-	isRewound := c.planner.RewindTime(now)
-	c.collectChanges()
-	if !isRewound {
-		return
-	}
-	c.logger.Warn("ledger time was ahead of the servers' clocks, and is set back", "lead", time.Duration(lead)*time.Millisecond)
-	c.planner = planner.New(c.state)
-	c.pipeline.lastProposalTime, c.cutStartTime = 0, 0
-	c.startPlanner()
-	// Agents take the time from a new session at once, and from an open one only after a while.
-	c.addPublisherJob(0, (*publisher).closeSessions)
+	c.logger.Warn("ledger time is ahead of the servers' clocks, and is set back", "lead", time.Duration(lead)*time.Millisecond)
+	defer c.collectChanges()
+	return c.planner.RewindTime(now)
 }
 
 // startPlanner makes the planner that of a leader.

@@ -123,6 +123,9 @@ func (a *agent) maintainSession() {
 }
 
 func (a *agent) handleResponse(response *agentpb.SessionResponse) {
+	if slices.ContainsFunc(response.Refusals, (*agentpb.RegistrationRefusal).GetIsDuplicate) {
+		a.core.Relinquish()
+	}
 	if response.Redirect != nil || len(response.Refusals) > 0 {
 		a.closeSession()
 		if leader := response.Redirect.GetAddress(); leader != "" {

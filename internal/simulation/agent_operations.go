@@ -18,6 +18,9 @@ type cellDisk struct {
 	objects map[uint64][]*storedVersion
 	exits   map[uint64]*ledgerpb.ExitReport
 	isFull  bool
+	// isLowOnSpace leaves less room than a job may use. No sync ends before stalledUntil.
+	isLowOnSpace bool
+	stalledUntil time.Duration
 }
 
 // storedVersion is one cell's copy of a version.
@@ -82,6 +85,8 @@ func (a *agent) CancelOperation(operation *core.Operation) { a.cancelled[operati
 func (a *agent) StartOperation(operation *core.Operation) {
 	a.Schedule(a.fleet.DrawDuration(0, a.fleet.operationLatency), func() {
 		switch {
+		case slices.Contains(syncingOperations, operation.Kind) && a.cell.isDiskStalled():
+			a.Schedule(stallPollInterval, func() { a.StartOperation(operation) })
 		case a.cancelled[operation] && a.fleet.DrawPercent(50):
 			a.completeOperation(operation, core.Result{Status: core.StatusFailed})
 		case operation.Kind == core.OperationReplicate:
@@ -116,6 +121,10 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 			return core.Result{Status: core.StatusLost}
 		}
 		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Content) < 0 })
+	case core.OperationProbe:
+		if a.cell.disk.isFull {
+			return core.Result{Status: core.StatusFailed, Message: "no space left on device"}
+		}
 	case core.OperationFetch:
 		return a.fetch(operation)
 	case core.OperationDelete:
@@ -126,6 +135,9 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 
 func (a *agent) startJob(operation *core.Operation) core.Result {
 	started, content := &job{task: operation.Task}, operation.Task.Checkpoint.GetContent()
+	if a.cell.cannotStartJobs {
+		return core.Result{Status: core.StatusFailed, Message: "too many open files"}
+	}
 	if ledger.HasData(content) {
 		version := a.cell.disk.findIntactVersion(operation.ID, content)
 		if version == nil {
@@ -148,6 +160,9 @@ func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	if a.cell.disk.isFull {
 		result.Status = core.StatusFailed
 		return result
+	}
+	if operation.HasFailed && a.cell.disk.isLowOnSpace {
+		result.SuspectedCellFault = "the disk is low on space"
 	}
 	tree := []byte("tree:" + job.lastDigest)
 	result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: tree, ResultBytes: 100}
@@ -204,7 +219,12 @@ func (a *agent) replicate(operation *core.Operation) {
 			peer.Run(func() { peer.receivePush(a, operation.ID, *version, duration, result) })
 		}
 	}
-	a.Schedule(chainDuration+a.fleet.network.Latency, func() { a.completeOperation(operation, *result) })
+	isStalled := func() bool {
+		return !a.cancelled[operation] && slices.ContainsFunc(operation.Cells, func(name string) bool {
+			return a.fleet.findCell(name).isDiskStalled() && a.findReachableAgent(name) != nil
+		})
+	}
+	a.scheduleAfterStall(chainDuration+a.fleet.network.Latency, isStalled, func() { a.completeOperation(operation, *result) })
 }
 
 func (a *agent) receivePush(source *agent, id uint64, version storedVersion, duration time.Duration, result *core.Result) {
@@ -212,9 +232,10 @@ func (a *agent) receivePush(source *agent, id uint64, version storedVersion, dur
 	if grant == 0 {
 		return
 	}
-	a.Schedule(duration, func() {
+	a.scheduleAfterStall(duration, a.cell.isDiskStalled, func() {
 		defer a.core.EndPush(id)
-		if a.cell.disk.isFull || source.findReachableAgent(a.cell.name) == nil {
+		if a.cell.disk.isFull || a.cell.dropsPushes || source.findReachableAgent(a.cell.name) == nil {
+			a.core.SuspectDisk()
 			return
 		}
 		a.cell.storeVersion(id, version)

@@ -34,6 +34,8 @@ type cell struct {
 	limitPercent   int64
 	limitChangedAt time.Duration
 	isDegraded     bool
+	// These faults leave the heartbeats and the disk intact.
+	cannotStartJobs, dropsPushes bool
 	// The cell's link carries one version at a time, until linkBusyUntil.
 	linkBusyUntil time.Duration
 	bytesSent     int64
@@ -101,7 +103,7 @@ func (c *cell) publish(forecast ...*ledgerpb.LimitStep) {
 // checkTrueLimit checks the reservations against the true limit, once that has been in
 // force for the promised time and its publication has been acknowledged.
 func (c *cell) checkTrueLimit() {
-	if c.acknowledgedSequence == c.publishedSequence && c.fleet.Now()-c.limitChangedAt >= decisionTimeout {
+	if !c.fleet.mayTimeBeWrong() && c.acknowledgedSequence == c.publishedSequence && c.fleet.Now()-c.limitChangedAt >= decisionTimeout {
 		now := c.fleet.getTrueTime()
 		trueRecord := &ledgerpb.Cell{Name: c.name, Limits: []*ledgerpb.LimitStep{c.getLimitStep(now, c.limitPercent)}}
 		c.shard.checkBudgetAt(trueRecord, c.shard.listSegments(c.name), now.UnixMilli())
@@ -123,6 +125,12 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "cell isolation", inject: onCell((*cell).injectIsolation), isOnCells: true},
 		{name: "platform link outage", inject: onCell((*cell).injectLinkOutage), isOnCells: true},
 		{name: "cell disk full", inject: onCell((*cell).injectFullDisk), isOnCells: true},
+		{name: "cell disk stall", inject: onCell((*cell).injectDiskStall), isOnCells: true},
+		{name: "cell low on space", inject: onCell((*cell).injectLowSpace), isOnCells: true},
+		{name: "failing starts", inject: onCell((*cell).injectFailingStarts), isOnCells: true},
+		{name: "failing pushes", inject: onCell((*cell).injectFailingPushes), isOnCells: true},
+		{name: "duplicate agent", inject: onCell((*cell).injectDuplicateAgent), isOnCells: true},
+		{name: "all clocks step", inject: w.stepAllClocks},
 		{name: "corrupt chunk", inject: onCell((*cell).injectCorruption), isOnCells: true},
 		{name: "degraded cell", inject: onCell((*cell).injectDegradation), isOnCells: true},
 		{name: "drained cell", inject: onCell((*cell).injectDrain), isOnCells: true},

@@ -31,6 +31,8 @@ type cluster struct {
 	// disturbedAt is the last time at which the ledger was, or may have been, unavailable.
 	activeFaultCount int
 	disturbedAt      time.Duration
+	// wrongTimeUntil is the time by which the ledger must have recovered from a step of all clocks, or 0.
+	wrongTimeUntil time.Duration
 }
 
 func newCluster(w *world.World, counters Counters, voterCount int) *cluster {

@@ -108,7 +108,7 @@ func (w *fleetWorkload) stopLoad() {
 
 // checkDeadlines checks that no task waits past its deadline while the ledger is available.
 func (w *fleetWorkload) checkDeadlines() {
-	if w.activeFaultCount > 0 || w.findUnhealthyReplica() != "" {
+	if w.activeFaultCount > 0 || w.mayTimeBeWrong() || w.findUnhealthyReplica() != "" {
 		w.disturbedAt = w.Now()
 	}
 	if w.Now()-w.disturbedAt < decisionTimeout {
@@ -140,6 +140,9 @@ func (w *fleetWorkload) findUnfinishedWork() string {
 		}
 	}
 	for _, shard := range w.shards {
+		if lead := time.UnixMilli(shard.time).Sub(w.getTrueTime()); lead > maxClockError {
+			return fmt.Sprintf("the time of shard %d is %v ahead", shard.id, lead)
+		}
 		if tasks := listByKey(shard.liveTasks); len(tasks) > 0 {
 			return fmt.Sprintf("%v is unfinished", taskSummary{tasks[0]})
 		}
@@ -150,6 +153,9 @@ func (w *fleetWorkload) findUnfinishedWork() string {
 	for _, cell := range w.cells {
 		if record := cell.shard.cells[cell.name]; record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED {
 			return fmt.Sprintf("%s has liveness %v", cell.name, record.GetLiveness())
+		}
+		if record := cell.shard.cells[cell.name]; record.Quarantine != nil || record.DuplicateAgent != nil {
+			return fmt.Sprintf("%s still has the quarantine {%v} or the duplicate agent {%v}", cell.name, record.Quarantine, record.DuplicateAgent)
 		}
 		if len(cell.agent.jobs) > 0 || cell.agent.draw.Power > 0 {
 			return fmt.Sprintf("%s has %d jobs and draws %+v after every task has finished", cell.name, len(cell.agent.jobs), cell.agent.draw)

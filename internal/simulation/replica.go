@@ -176,7 +176,7 @@ func (r *replica) RequestRead() uint64 {
 // Now checks that a ready leader's time is right, whatever its wall clock shows.
 func (r *replica) Now() time.Time {
 	now, c := r.Node.Now(), r.server.cluster
-	if clockError := now.Sub(c.getTrueTime()); r.readyTerm != 0 && clockError.Abs() > maxClockError {
+	if clockError := now.Sub(c.getTrueTime()); r.readyTerm != 0 && !c.mayTimeBeWrong() && clockError.Abs() > maxClockError {
 		c.Failf("clock: the ready leader %s has a time that is wrong by %v", r.name, clockError)
 	}
 	return now

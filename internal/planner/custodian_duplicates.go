@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Durations, in milliseconds.
+const (
+	// minOverlap is for how long a cell's agent must outlive the first refusal of another
+	// process to prove that both run. It exceeds the delay of a dead agent's last heartbeat.
+	minOverlap = 1_000
+	// duplicateTimeout without a registration means that a refused process has stopped.
+	duplicateTimeout = 12_000
+)
+
+// maxReplacedBootIDs bounds Cell.replaced_boot_ids, and so the copies of one disk that cannot displace each other.
+const maxReplacedBootIDs = 4
+
+// refusalSpan is the first and the last time at which a second process was refused a cell.
+type refusalSpan struct{ firstAt, lastAt int64 }
+
+// duplicateAgents follows the cells for which two processes have credentials.
+type duplicateAgents struct {
+	// alarmedCells holds the cells whose record has a DuplicateAgent.
+	alarmedCells btree.Set[string]
+	// refusals is local to one term of leadership.
+	refusals map[string]refusalSpan
+}
+
+// observeCell observes the record of the named cell, which is nil after a deletion.
+func (d *duplicateAgents) observeCell(name string, cell *ledgerpb.Cell) {
+	if cell.GetDuplicateAgent() != nil {
+		d.alarmedCells.Insert(name)
+	} else {
+		d.alarmedCells.Delete(name)
+	}
+}
+
+// mustYield reports whether agent may not replace the agent of the cell, because that one may still run.
+// A new process on the same disk holds its lock, so its predecessor is dead. If the disk
+// was copied instead, that predecessor returns, and is recognized by its boot_id.
+func (c *custodian) mustYield(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) bool {
+	record := cell.Record
+	if record.Agent == nil || record.Agent.BootId == agent.GetBootId() ||
+		record.Agent.DiskId == agent.GetDiskId() && !slices.Contains(record.ReplacedBootIds, agent.GetBootId()) {
+		return false
+	}
+	if c.isResponsive(now, cell) {
+		return true
+	}
+	return record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && c.getSilence(now, cell) < unreachableTimeout ||
+		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && c.reconnection.isActive
+}
+
+// refuseDuplicate refuses agent, and raises the alarm once both processes have proved to run.
+func (c *custodian) refuseDuplicate(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) *ledgerpb.Result {
+	span, exists := c.duplicates.refusals[cell.Name]
+	if !exists || now-span.lastAt >= duplicateTimeout {
+		span.firstAt = now
+	}
+	span.lastAt = now
+	c.duplicates.refusals[cell.Name] = span
+	if cell.Record.DuplicateAgent == nil && c.heartbeats[cell.Name] >= span.firstAt+minOverlap {
+		record := copyCell(cell.Record)
+		record.DuplicateAgent = &ledgerpb.DuplicateAgent{Agent: agent, DetectedAt: now}
+		c.commitCell(now, record)
+	}
+	owner := cell.Record.Agent
+	return refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
+		"cell %q belongs to the agent with address=%s disk_id=%d, until that one is silent for %d ms",
+		cell.Name, owner.Address, owner.DiskId, unreachableTimeout)
+}
+
+// recordReplacement notes in record, a new one, that another process replaces previous.
+func (c *custodian) recordReplacement(record *ledgerpb.Cell, previous *ledgerpb.Agent) {
+	kept := record.ReplacedBootIds[max(0, len(record.ReplacedBootIds)-maxReplacedBootIDs+1):]
+	record.ReplacedBootIds, record.DuplicateAgent = append(slices.Clone(kept), previous.BootId), nil
+	delete(c.duplicates.refusals, record.Name)
+}
+
+// checkDuplicate ends the cell's alarm once the refused process has stopped.
+func (c *custodian) checkDuplicate(now int64, cell *ledger.Cell) {
+	if cell.Record.DuplicateAgent != nil && now-max(c.duplicates.refusals[cell.Name].lastAt, c.leaderSince) >= duplicateTimeout {
+		record := copyCell(cell.Record)
+		record.DuplicateAgent = nil
+		c.commitCell(now, record)
+	}
+}

@@ -1,0 +1,199 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// Durations, in milliseconds.
+const (
+	// A job that cannot commit waits between minQuarantineWait and maxQuarantineWait for its
+	// cell to recover. Within the former, other cells that share the fault report it too.
+	minQuarantineWait = 1_000
+	maxQuarantineWait = 30_000
+	// sharedRecoveryTime lets the last of many cells with a shared fault report its recovery.
+	sharedRecoveryTime = 5_000
+	// probationDelay ends a quarantine that rests on failures, which only new work can repeat.
+	probationDelay = 60_000
+	// A series of failures counts once it has lasted minSeriesDuration, and ends after maxSeriesGap without one.
+	minSeriesDuration = 2_000
+	maxSeriesGap      = 30_000
+)
+
+// minSeriesLength failures of one cell, with no success between them, quarantine it.
+const minSeriesLength = 4
+
+// activity is what a cell can fail at.
+type activity string
+
+const (
+	activityCopy activity = "copies"
+	activityJob  activity = "jobs"
+)
+
+type seriesKey struct {
+	cell     string
+	activity activity
+}
+
+// failureSeries counts the consecutive failures of one activity. It needs two witnesses, so that
+// neither a faulty peer nor one tenant's programs can take a healthy cell out of service.
+type failureSeries struct {
+	count            int
+	firstAt, lastAt  int64
+	firstWitness     string
+	hasSecondWitness bool
+}
+
+// cellHealth follows the cells that send heartbeats but may not work.
+type cellHealth struct {
+	quarantinedCells btree.Set[string]
+	// The rest is local to one term of leadership. sharedFaultAt is the last time at which most cells were quarantined.
+	series        map[seriesKey]failureSeries
+	sharedFaultAt int64
+}
+
+// observeCell observes the record of the named cell, which is nil after a deletion.
+func (h *cellHealth) observeCell(name string, cell *ledgerpb.Cell) {
+	if ledger.IsQuarantined(cell) {
+		h.quarantinedCells.Insert(name)
+	} else {
+		h.quarantinedCells.Delete(name)
+	}
+}
+
+// observeCopies ends the series of each cell that has verified a copy since old. Either record may be nil.
+func (h *cellHealth) observeCopies(old, object *ledgerpb.Object) {
+	if len(h.series) == 0 {
+		return
+	}
+	isNewVersion := ledger.CompareVersions(old.GetContent(), object.GetContent()) != 0
+	for _, replica := range object.GetReplicas() {
+		if replica.Verified && (isNewVersion || !ledger.FindReplica(old, replica.Cell).GetVerified()) {
+			h.recordSuccess(replica.Cell, activityCopy)
+		}
+	}
+}
+
+func (h *cellHealth) recordSuccess(cellName string, succeeded activity) {
+	delete(h.series, seriesKey{cellName, succeeded})
+}
+
+// recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
+// witness is the peer that could not copy to it, or the tenant whose job it interrupted.
+func (c *custodian) recordFailure(now int64, cellName string, failed activity, witness string) {
+	key, cell := seriesKey{cellName, failed}, c.state.Cell(cellName)
+	if cell == nil || !ledger.IsSchedulable(cell.Record) {
+		return
+	}
+	series := c.health.series[key]
+	if series.count == 0 || now-series.lastAt > maxSeriesGap {
+		series = failureSeries{firstAt: now, firstWitness: witness}
+	}
+	series.count++
+	series.lastAt, series.hasSecondWitness = now, series.hasSecondWitness || witness != series.firstWitness
+	c.health.series[key] = series
+	if series.count < minSeriesLength || !series.hasSecondWitness || now-series.firstAt < minSeriesDuration ||
+		!c.isMinority(c.health.quarantinedCells.Len()+1) {
+		return
+	}
+	delete(c.health.series, key)
+	reason := fmt.Sprintf("%d consecutive %s failed on the cell", series.count, failed)
+	c.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: reason, StartedAt: now, ExpiresAt: now + probationDelay})
+}
+
+// recordJobOutcome judges the cell of task by the exit of its instance. Jobs without data do not test a cell.
+func (c *custodian) recordJobOutcome(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport) {
+	if exit.Interrupted {
+		c.recordFailure(now, task.Cell, activityJob, task.Tenant)
+	} else if len(c.health.series) > 0 && ledger.NeedsObject(task.Spec) {
+		c.health.recordSuccess(task.Cell, activityJob)
+	}
+}
+
+// recordCopyFailure handles the report of reporter that failedCell did not store a version of the task with the given id.
+func (c *custodian) recordCopyFailure(now int64, reporter, failedCell string, taskID uint64) {
+	cell, task := c.state.Cell(reporter), c.state.Task(taskID)
+	switch {
+	case cell == nil || failedCell == "" || failedCell == reporter:
+		// A cell judges its own disk by probes.
+	case !ledger.IsQuarantined(cell.Record):
+		c.recordFailure(now, failedCell, activityCopy, reporter)
+	case !ledger.HasDiskFault(cell.Record) && ledger.IsStarted(task) && task.Cell == reporter:
+		c.abandonBlockedJob(now, task, cell.Record.Quarantine)
+	}
+}
+
+// recordDiskStatus begins or ends the quarantine of a cell's disk. fault is empty if the disk works.
+func (c *custodian) recordDiskStatus(now int64, cellName, fault string) *ledgerpb.Result {
+	cell := c.state.Cell(cellName)
+	switch {
+	case cell == nil || cell.Record.Agent == nil:
+		return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q has no registered agent", cellName)
+	case ledger.HasDiskFault(cell.Record) == (fault != ""):
+		return emptyResult
+	case fault == "":
+		return c.commitQuarantine(now, cell, nil)
+	}
+	return c.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: fault, StartedAt: now})
+}
+
+func (c *custodian) commitQuarantine(now int64, cell *ledger.Cell, quarantine *ledgerpb.Quarantine) *ledgerpb.Result {
+	record := copyCell(cell.Record)
+	record.Quarantine = quarantine
+	return c.commitCell(now, record)
+}
+
+// isMinority reports whether cellCount faulty cells are few enough to be at fault by themselves.
+// More of them share a cause, and their jobs would fare no better elsewhere.
+func (c *custodian) isMinority(cellCount int) bool { return 2*cellCount <= c.state.CellCount() }
+
+// checkQuarantine ends a quarantine that has expired. No move can leave a faulty disk, so it
+// restarts the jobs of one elsewhere, and then fences the cell to have its copies replaced.
+func (c *custodian) checkQuarantine(now int64, cell *ledger.Cell) {
+	quarantine := cell.Record.Quarantine
+	if !ledger.HasDiskFault(cell.Record) {
+		if quarantine != nil && now >= quarantine.ExpiresAt {
+			c.commitQuarantine(now, cell, nil)
+		}
+		return
+	}
+	if !c.isMinority(c.health.quarantinedCells.Len()) {
+		c.health.sharedFaultAt = now
+	}
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < c.health.sharedFaultAt+sharedRecoveryTime {
+		return
+	}
+	for _, task := range slices.Collect(cell.Tasks()) {
+		if ledger.IsStarted(task) && task.Cell == cell.Name && ledger.NeedsObject(task.Spec) {
+			c.abandonBlockedJob(now, task, quarantine)
+		}
+	}
+	if age := now - quarantine.StartedAt; age >= maxQuarantineWait || cell.JobCount == 0 && age >= c.getCellTimeout() {
+		c.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
+	}
+}
+
+// abandonBlockedJob requeues a task that cannot commit on its quarantined cell, once it has waited for as long
+// as its unsaved work would take to repeat, or sooner if the restart could not otherwise meet its deadline.
+func (c *custodian) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
+	wait := int64(maxQuarantineWait)
+	if start, end := c.computeRecoveryWindow(task); now <= end {
+		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - task.Checkpoint.GetWorkDone()) / task.Spec.Power
+		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
+	}
+	if now-quarantine.StartedAt >= wait {
+		_ = c.planner.commit(c.planner.newTransaction(now, c.requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)))
+	}
+}
+
+// isFencedForDisk reports whether heartbeats must not bring the cell back, because its disk is still faulty.
+func isFencedForDisk(cell *ledgerpb.Cell) bool {
+	return cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST && ledger.HasDiskFault(cell)
+}

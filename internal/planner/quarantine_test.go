@@ -1,0 +1,100 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+func withSmallState(spec *pb.Spec) { spec.StateBytes = 1_000 }
+
+// repeatExit reports the exit of each instance of the task, and returns the instances' records and start times.
+func (s *testShard) repeatExit(requestID string, newExit func() *pb.ExitReport) (instances []*pb.Task, startTimes []int64) {
+	s.hasManualExits = true
+	for end := s.now + 10*minute; s.now < end && !ledger.IsFinished(s.tasks[requestID]); s.advance(50) {
+		if task := s.tasks[requestID]; ledger.IsStarted(task) {
+			instances, startTimes = append(instances, task), append(startTimes, s.now)
+			s.execute(newExitCommand(task, newExit()))
+		}
+	}
+	return instances, startTimes
+}
+
+func TestUnchargedRestartsAreBoundedBackOffAndChangeCells(t *testing.T) {
+	for name, test := range map[string]struct {
+		newExit       func() *pb.ExitReport
+		expectedCount int
+	}{
+		"interrupted": {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, Interrupted: true} }, maxInterruptedRestarts + 1},
+		"suspected":   {func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"} }, maxSuspectedRestarts + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t, 2, 2)
+			s.submit("job", 100, second, hour, withSmallState, onCell("p0-c0"))
+			instances, startTimes := s.repeatExit("job", test.newExit)
+			s.expectStatus("job", pb.Status_STATUS_FAILED)
+			expectEqual(t, "exit code", s.tasks["job"].GetExitCode(), 2)
+			expectEqual(t, "instance count", len(instances), test.expectedCount)
+			for index := 1; index < len(instances); index++ {
+				delay, minDelay := startTimes[index]-startTimes[index-1], min(int64(firstRestartDelay)<<(index-1), maxRestartDelay)
+				if delay < minDelay || instances[index].Cell == instances[index-1].Cell {
+					t.Errorf("restart %d came after %d ms on %s, expected at least %d ms and another cell", index, delay, instances[index].Cell, minDelay)
+				}
+			}
+			for cell := range s.state.Cells("") {
+				expectEqual(t, "whether one tenant left "+cell.Name+" schedulable", ledger.IsSchedulable(cell.Record), true)
+			}
+		})
+	}
+}
+
+func TestOnlyCellTakesRestartAfterAvoidance(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 100, second, 20*second, withSmallState)
+	instances, _ := s.repeatExit("job", func() *pb.ExitReport { return &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"} })
+	s.expectStatus("job", pb.Status_STATUS_FAILED)
+	expectEqual(t, "instance count", len(instances), maxSuspectedRestarts+1)
+}
+
+func TestSuspectedFailureWithoutTimeToRestartFails(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	s.hasManualExits = true
+	s.submit("job", 100, 10*second, 15*second, withSmallState)
+	s.advance(8 * second)
+	s.execute(newExitCommand(s.tasks["job"], &pb.ExitReport{ExitCode: 2, SuspectedCellFault: "low on space"}))
+	s.expectStatus("job", pb.Status_STATUS_FAILED)
+}
+
+func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
+	for witnessCount, expected := range map[int]bool{1: false, 2: true} {
+		s := newTestShard(t, 2, 3)
+		for index := range 2 * minSeriesLength {
+			reporter := fmt.Sprint("p0-c", index%witnessCount)
+			// The only other schedulable platform is p1, so the victim soon is a replica.
+			for attempt := 0; ledger.IsSchedulable(s.state.Cell("p1-c0").Record) && attempt < 20; attempt++ {
+				task := s.submit(fmt.Sprint("job", index, "-", attempt), 1, hour, 2*hour, onCell(reporter), func(spec *pb.Spec) { spec.StateBytes = 10e6 })
+				failure := &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{ObjectId: task.Id, FailedCell: "p1-c0"}}
+				if s.tryCommand(&pb.Command{Kind: &pb.Command_Report{Report: &pb.Report{Cell: reporter, Kind: failure}}}).Refusal == pb.Refusal_REFUSAL_NONE {
+					break
+				}
+			}
+			s.advance(second)
+			clear(s.planner.custodian.penalizedUntil)
+		}
+		expectEqual(t, fmt.Sprintf("quarantine with %d witnesses", witnessCount), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), expected)
+	}
+}
+
+func TestLedgerRefusesRewindOverReservation(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("job", 100, minute, hour)
+	if _, err := s.state.Apply(&pb.Transaction{Sequence: s.state.Sequence() + 1, Time: s.now - hour, RewindsTime: true}); err == nil {
+		t.Fatal("the ledger set its time back while a task held a reservation")
+	}
+	expectEqual(t, "result of RewindTime", s.planner.RewindTime(s.now-hour), true)
+	s.collectChanges()
+	expectEqual(t, "ledger time", s.state.Time(), s.now-hour)
+	expectEqual(t, "epoch", s.tasks["job"].Epoch, 1)
+}
