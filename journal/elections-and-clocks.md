@@ -54,4 +54,4 @@ Two cases shaped the rule:
   longest log. Forbidding it to campaign would deadlock the shard. It campaigns last, never becomes ready, and
   transfers leadership.
 
-A single server is its own majority, so it follows any jump of its clock.
+A single server is its own majority. [sick-nodes.md](sick-nodes.md) covers a majority that is wrong together.
