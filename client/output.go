@@ -16,9 +16,17 @@ import (
 const MaxOutputRanges = 10_000
 
 // ListOutputs returns a task's committed outputs in order of name.
-func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) (outputs []*umbrav1.OutputFile, err error) {
+func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
+	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID})
+}
+
+// ListStateFiles is ListOutputs for the last checkpoint of a program that failed or was rejected.
+func (c *Client) ListStateFiles(ctx context.Context, tenant, requestID string) ([]*umbrav1.OutputFile, error) {
+	return c.listFiles(ctx, &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID, CheckpointState: true})
+}
+
+func (c *Client) listFiles(ctx context.Context, request *umbrav1.ListOutputsRequest) (outputs []*umbrav1.OutputFile, err error) {
 	err = c.resumeTransfer(ctx, func(server grpc.ClientConnInterface, _ func()) error {
-		request := &umbrav1.ListOutputsRequest{Tenant: tenant, RequestId: requestID}
 		response, err := umbrav1.NewOutputServiceClient(server).ListOutputs(ctx, request, c.token)
 		outputs = response.GetOutputs()
 		return err
@@ -31,6 +39,15 @@ func (c *Client) ListOutputs(ctx context.Context, tenant, requestID string) (out
 // for a file that still does, and continues a partial one. Calls for the same
 // task and directory take turns, also across processes.
 func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, outputs []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
+	return c.downloadFiles(ctx, tenant, requestID, outputs, directory, &outputDownload{onProgress: onProgress})
+}
+
+// DownloadStateFiles is DownloadOutputs for files from ListStateFiles.
+func (c *Client) DownloadStateFiles(ctx context.Context, tenant, requestID string, files []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
+	return c.downloadFiles(ctx, tenant, requestID, files, directory, &outputDownload{onProgress: onProgress, isState: true})
+}
+
+func (c *Client) downloadFiles(ctx context.Context, tenant, requestID string, outputs []*umbrav1.OutputFile, directory string, download *outputDownload) error {
 	found, err := c.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: tenant, RequestId: requestID})
 	if err != nil {
 		return err
@@ -49,7 +66,7 @@ func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, 
 		return err
 	}
 	defer unlock()
-	download := &outputDownload{task: task, onProgress: onProgress}
+	download.task = task
 	for _, output := range outputs {
 		file, err := openFileDownload(root, output.Name, output.SizeBytes, task.Tenant, task.RequestId, output.Name)
 		if err != nil {
@@ -71,6 +88,7 @@ func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, 
 type outputDownload struct {
 	task                  *umbrav1.Task
 	onProgress            ProgressFunc
+	isState               bool
 	doneBytes, totalBytes int64
 	// pending holds the unfinished files of the present batch, and queued those of later ones.
 	pending, queued []*fileDownload
@@ -90,7 +108,7 @@ func (d *outputDownload) transferBatch(ctx context.Context, c *Client) error {
 }
 
 func (d *outputDownload) newRequest() *umbrav1.ReadOutputsRequest {
-	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId, IncludeSha256: true}
+	request := &umbrav1.ReadOutputsRequest{Tenant: d.task.Tenant, RequestId: d.task.RequestId, IncludeSha256: true, CheckpointState: d.isState}
 	for _, file := range d.pending {
 		request.Ranges = append(request.Ranges, &umbrav1.OutputRange{Name: file.name, Offset: file.offset})
 	}
@@ -142,6 +160,7 @@ func (d *outputDownload) finishFile(expectedSHA256 string) (err error) {
 
 // ReadLogs passes a task's stdout and stderr to consume, each in order and once,
 // across moves and server failures. With follow, it returns when the task has finished.
+// A response with Loss, and no data, names logs that are missing at its position.
 func (c *Client) ReadLogs(ctx context.Context, tenant, requestID string, follow bool, consume func(*umbrav1.ReadLogsResponse) error) error {
 	request := &umbrav1.ReadLogsRequest{Tenant: tenant, RequestId: requestID, Follow: follow}
 	return followResumableStream(ctx, c,
@@ -155,7 +174,9 @@ func (c *Client) ReadLogs(ctx context.Context, tenant, requestID string, follow 
 			case umbrav1.LogStream_LOG_STREAM_STDERR:
 				request.StderrPosition = response.End
 			default:
-				return nil
+				if response.Loss == "" {
+					return nil
+				}
 			}
 			return consume(response)
 		})

@@ -35,6 +35,9 @@ func printLogPiece(command *cobra.Command, piece *umbrav1.ReadLogsResponse) erro
 	if isJSONRequested(command) {
 		return printJSON(output, piece)
 	}
+	if piece.Loss != "" {
+		fmt.Fprintln(command.ErrOrStderr(), "umbra:", escapeText(piece.Loss))
+	}
 	if piece.DroppedBytes > 0 {
 		fmt.Fprintf(command.ErrOrStderr(), "umbra: %s of %s are no longer kept\n", units.FormatBytes(piece.DroppedBytes), formatEnum(piece.Stream))
 	}

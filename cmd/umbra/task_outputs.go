@@ -13,23 +13,31 @@ import (
 
 func newTaskOutputsCommand() *cobra.Command {
 	var outputDirectory string
+	var isState bool
 	command := &cobra.Command{
 		Use:   "outputs ID [NAME...]",
 		Short: "List or download a task's committed outputs",
 		Long: `List a task's committed outputs, also while it runs. A NAME selects an output,
 or all those in a directory. With --output they are downloaded too; run the
-command again to resume, or to get the outputs that were committed since.`,
-		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results",
+command again to resume, or to get the outputs that were committed since.
+
+With --state the files are those of the last checkpoint of a task that failed or
+was rejected.`,
+		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued",
 		Args:              cobra.MinimumNArgs(1),
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			outputs, err := cluster.ListOutputs(command.Context(), cluster.tenant, arguments[0])
+			listFiles, downloadFiles := cluster.ListOutputs, cluster.DownloadOutputs
+			if isState {
+				listFiles, downloadFiles = cluster.ListStateFiles, cluster.DownloadStateFiles
+			}
+			outputs, err := listFiles(command.Context(), cluster.tenant, arguments[0])
 			if err == nil && len(arguments) > 1 {
 				outputs, err = selectOutputs(outputs, arguments[1:])
 			}
 			if err == nil && outputDirectory != "" {
 				onProgress, eraseProgress := startTransferProgress(command)
-				err = cluster.DownloadOutputs(command.Context(), cluster.tenant, arguments[0], outputs, outputDirectory, onProgress)
+				err = downloadFiles(command.Context(), cluster.tenant, arguments[0], outputs, outputDirectory, onProgress)
 				eraseProgress()
 			}
 			if err != nil {
@@ -39,6 +47,7 @@ command again to resume, or to get the outputs that were committed since.`,
 		}),
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "", "`directory` to download to")
+	command.Flags().BoolVar(&isState, "state", false, "select the files of the last checkpoint instead of the outputs")
 	return command
 }
 

@@ -42,6 +42,7 @@ type workspace struct {
 	taskID    uint64
 	directory string
 	job       driver.Job
+	// restorers holds that of the state tree, and then that of the result tree.
 	restorers [2]*checkpoint.Restorer
 	// state and result remember which files have not changed since the last capture.
 	state, result *checkpoint.Source
@@ -53,6 +54,7 @@ type workspace struct {
 	resumeWork  int64
 
 	// Guarded by the cell's mutex.
+	epoch          uint64
 	answeredTicket uint64
 	isRemoved      bool
 }
@@ -66,10 +68,8 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	}
 	directory := filepath.Join(c.getJobsDirectory(), strconv.FormatUint(taskID, 10))
 	w := &workspace{cell: c, taskID: taskID, directory: directory}
-	w.job = driver.Job{
-		StateDirectory: filepath.Join(directory, "state"), ResultDirectory: filepath.Join(directory, "result"),
-		InputDirectory: filepath.Join(directory, "inputs"), ScratchDirectory: filepath.Join(directory, "scratch"), Host: w,
-	}
+	w.job = locateDirectories(directory)
+	w.job.Host = w
 	w.state, w.result = checkpoint.NewSource(w.job.StateDirectory), checkpoint.NewSource(w.job.ResultDirectory)
 	w.restorers = [...]*checkpoint.Restorer{
 		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.StateTree, w.job.StateDirectory),
@@ -79,18 +79,16 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	return w
 }
 
-// getLogDirectory returns the log directory of the task with the given id, which need not exist.
-func (c *cell) getLogDirectory(id checkpoint.ObjectID) string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if w := c.workspaces[uint64(id)]; w != nil {
-		return w.getLogDirectory()
+// locateDirectories returns a job with only the paths below a workspace's directory.
+func locateDirectories(directory string) driver.Job {
+	return driver.Job{
+		StateDirectory: filepath.Join(directory, "state"), ResultDirectory: filepath.Join(directory, "result"),
+		InputDirectory: filepath.Join(directory, "inputs"), ScratchDirectory: filepath.Join(directory, "scratch"),
 	}
-	return c.store.GetLogDirectory(id)
 }
 
-func (w *workspace) getLogDirectory() string {
-	return filepath.Join(w.job.ResultDirectory, driver.LogDirectoryName)
+func getLogDirectory(job driver.Job) string {
+	return filepath.Join(job.ResultDirectory, driver.LogDirectoryName)
 }
 
 // removeWorkspaces stops every instance of a closed cell whose operations have ended.
@@ -141,7 +139,7 @@ func (w *workspace) copyInputs(ctx context.Context, task *ledgerpb.Task) error {
 func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*ledgerpb.Content, error) {
 	c := w.cell
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
-	restored, err := w.restoreDirectories(ctx, task.Checkpoint.GetContent())
+	restored, err := w.restoreDirectories(ctx, task.Checkpoint)
 	if err == nil {
 		err = w.copyInputs(ctx, task)
 	}
@@ -154,6 +152,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrJobFailed, c.name, c.agent.ExecUnavailable)
 		}
 	}
+	c.update(func(int64) { w.epoch = task.Epoch })
 	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
 	if w.instance, err = jobDriver.Start(ctx, w.job); driver.IsExhaustion(err) {
 		return nil, err
@@ -164,13 +163,18 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	return restored, nil
 }
 
-func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Content) (restored *ledgerpb.Content, err error) {
+func (w *workspace) restoreDirectories(ctx context.Context, acknowledged *ledgerpb.Checkpoint) (restored *ledgerpb.Content, err error) {
 	if err := w.cell.agent.Injector.CheckWrite(); err != nil {
 		return nil, err
 	}
-	if ledger.HasData(content) {
+	if content := acknowledged.GetContent(); ledger.HasData(content) {
 		snapshot, err := w.cell.findSnapshot(checkpoint.ObjectID(w.taskID), content)
-		for _, restorer := range w.restorers {
+		restorers, resumePoint := w.restorers[:], snapshot.Version
+		if acknowledged.IsStateAbandoned {
+			restorers, resumePoint = restorers[1:], checkpoint.Version{}
+			err = errors.Join(err, checkpoint.RemoveTree(w.job.StateDirectory))
+		}
+		for _, restorer := range restorers {
 			if err == nil {
 				err = restorer.Restore(ctx, snapshot.Version)
 			}
@@ -178,7 +182,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, content *ledgerpb.Co
 		if err != nil {
 			return nil, err
 		}
-		restored, w.resumePoint = describeSnapshot(snapshot), snapshot.Version
+		restored, w.resumePoint = describeSnapshot(snapshot), resumePoint
 	} else if w.arrival != nil {
 		// The move failed and the task starts from nothing, so what was prepared is void.
 		err = checkpoint.RemoveTree(w.directory)
@@ -243,6 +247,10 @@ func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.C
 	}
 	switch {
 	case operation.Purpose == core.PurposeResult:
+		// The tenant can download the last checkpoint of a program that has failed.
+		if operation.HasFailed && isCooperating && w.resumePoint != (checkpoint.Version{}) {
+			request.RepeatStateOf = new(w.resumePoint)
+		}
 	case isCooperating && !cooperating.IsStateConsistent():
 		request.RepeatStateOf = new(w.resumePoint)
 		return request, w.resumeWork
@@ -259,7 +267,7 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 		w.instance.Stop()
 	}
 	if keepsLogs {
-		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), w.getLogDirectory())
+		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}
 	c.update(func(int64) { delete(c.workspaces, w.taskID) })
 	return errors.Join(err, checkpoint.RemoveTree(w.directory))

@@ -19,20 +19,27 @@ const (
 	filesPerFrame = 200
 )
 
+// operationReadState lists and reads the files of a version's state tree.
+const operationReadState pb.Operation = 7
+
 // RemoteTree reads individual files from a peer. It is not safe for concurrent
 // use, and must be closed.
 type RemoteTree struct{ stream *stream }
 
-// OpenResult connects to the result tree of a version on holder. The tree stays
+// OpenTree connects to one tree of a version on holder. The tree stays
 // readable until it is closed or ctx ends, even if the version is released.
-func (t *Transport) OpenResult(ctx context.Context, holder Peer, id ObjectID, version Version, priority Priority) (*RemoteTree, error) {
-	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(pb.Operation_OPERATION_READ_RESULT))
+func (t *Transport) OpenTree(ctx context.Context, holder Peer, id ObjectID, version Version, kind TreeKind, priority Priority) (*RemoteTree, error) {
+	operation := pb.Operation_OPERATION_READ_RESULT
+	if kind == StateTree {
+		operation = operationReadState
+	}
+	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(operation))
 }
 
-// OpenLogs connects to the log directory of the job that is running on peer and
-// writes object id. Its files grow between calls.
-func (t *Transport) OpenLogs(ctx context.Context, peer Peer, id ObjectID, priority Priority) (*RemoteTree, error) {
-	return t.openRemoteTree(ctx, peer, t.newTransfer(id, Version{}, priority).newHello(pb.Operation_OPERATION_READ_LOGS))
+// OpenLogs connects to the log directory on peer of the instance that writes or
+// wrote object id under epoch. Its files may grow between calls.
+func (t *Transport) OpenLogs(ctx context.Context, peer Peer, id ObjectID, epoch uint64, priority Priority) (*RemoteTree, error) {
+	return t.openRemoteTree(ctx, peer, t.newTransfer(id, Version{Epoch: epoch}, priority).newHello(pb.Operation_OPERATION_READ_LOGS))
 }
 
 func (t *Transport) openRemoteTree(ctx context.Context, peer Peer, hello *pb.Hello) (*RemoteTree, error) {
@@ -109,11 +116,14 @@ type fileTree interface {
 }
 
 func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
-	if operation == pb.Operation_OPERATION_READ_RESULT {
+	switch operation {
+	case pb.Operation_OPERATION_READ_RESULT:
 		return t.config.Store.openTree(t.id, t.version, ResultTree)
+	case operationReadState:
+		return t.config.Store.openTree(t.id, t.version, StateTree)
 	}
 	if t.config.GetLogDirectory != nil {
-		if directory := t.config.GetLogDirectory(t.id); directory != "" {
+		if directory := t.config.GetLogDirectory(t.id, t.version.Epoch); directory != "" {
 			return logDirectory(directory), nil
 		}
 	}

@@ -60,9 +60,9 @@ type TransportConfig struct {
 	Dial func(ctx context.Context, peer Peer) (net.Conn, error)
 	// Authorize is called for each accepted transfer, and may block.
 	Authorize func(ctx context.Context, access Access) (Permit, error)
-	// GetLogDirectory, if set, returns the log directory of the job that is
-	// writing an object here, or "".
-	GetLogDirectory func(ObjectID) string
+	// GetLogDirectory, if set, returns the log directory of the instance that
+	// writes or wrote an object here, or "".
+	GetLogDirectory func(id ObjectID, epoch uint64) string
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
@@ -251,7 +251,8 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 		return accepted.acceptPush(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_FETCH:
 		return accepted.acceptFetch(s)
-	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == pb.Operation_OPERATION_READ_LOGS:
+	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == operationReadState,
+		hello.Operation == pb.Operation_OPERATION_READ_LOGS:
 		return accepted.acceptReader(s, hello.Operation)
 	case hello.Operation == pb.Operation_OPERATION_UPLOAD:
 		return accepted.acceptUpload(s, decodeChain(hello.Chain))

@@ -219,7 +219,7 @@ func TestUploadResumesVerifiesAndReplicates(t *testing.T) {
 		requireNoError(t, result.Receipts[1].Err)
 	}
 
-	tree, err := client.OpenResult(t.Context(), second.peer, testObject, Version{}, 0)
+	tree, err := client.OpenTree(t.Context(), second.peer, testObject, Version{}, ResultTree, 0)
 	requireNoError(t, err)
 	defer tree.Close()
 	requireErrorIs(t, tree.ReadFile("missing", 0, nil), ErrNotFound)
@@ -239,8 +239,10 @@ func readRemoteFile(t *testing.T, tree *RemoteTree, path string, offset int64) (
 func TestOpenLogsReadsGrowingFilesInsideLogDirectory(t *testing.T) {
 	directory := createDirectory(t)
 	requireNoError(t, os.WriteFile(filepath.Join(directory, "..", "sibling"), nil, 0o600))
-	cell := startCell(t, "cell", nil, func(config *TransportConfig) { config.GetLogDirectory = func(ObjectID) string { return directory } })
-	tree, err := cell.OpenLogs(t.Context(), cell.peer, testObject, 0)
+	cell := startCell(t, "cell", nil, func(config *TransportConfig) {
+		config.GetLogDirectory = func(ObjectID, uint64) string { return directory }
+	})
+	tree, err := cell.OpenLogs(t.Context(), cell.peer, testObject, 1, 0)
 	requireNoError(t, err)
 	defer tree.Close()
 	for offset, text := range []string{"a", "b"} {

@@ -260,6 +260,7 @@ func (s *State) replaceObject(replacement Replacement[ledgerpb.Object]) {
 		cell.countReplica(object, replica, 1)
 		cell.objectIDs.Add(object.Id)
 	}
+	s.indexUnsavedLogs(old, object)
 	switch {
 	case object != nil:
 		s.objects[object.Id] = object

@@ -7,6 +7,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
+// CheckpointDestroyedFailure is the failure of a task whose object was deleted because no copy was left.
+const CheckpointDestroyedFailure = "every copy of the last checkpoint was destroyed"
+
 // IsFinished reports whether the task's status is final.
 func IsFinished(task *ledgerpb.Task) bool {
 	return task.Status != ledgerpb.Status_STATUS_PENDING && task.Status != ledgerpb.Status_STATUS_STARTED

@@ -32,11 +32,13 @@ type State struct {
 	tasks       taskTable
 	objects     map[uint64]*ledgerpb.Object
 	artifactIDs map[tenantKey]uint64
-	cells       hashindex.Names[Cell]
-	sortedCells btree.Map[string, *Cell]
-	quotas      map[string]*ledgerpb.Quota
-	settings    btree.Map[string, *ledgerpb.Setting]
-	policy      *ledgerpb.Policy
+	// logObjectIDs holds, by cell name, the objects whose UnsavedLogs name the cell.
+	logObjectIDs map[string]IDSet
+	cells        hashindex.Names[Cell]
+	sortedCells  btree.Map[string, *Cell]
+	quotas       map[string]*ledgerpb.Quota
+	settings     btree.Map[string, *ledgerpb.Setting]
+	policy       *ledgerpb.Policy
 
 	changes      arena.Arena[Change]
 	transactions arena.Arena[transactionBlock]
@@ -58,6 +60,7 @@ func NewState() *State {
 	return &State{
 		objects:           map[uint64]*ledgerpb.Object{},
 		artifactIDs:       map[tenantKey]uint64{},
+		logObjectIDs:      map[string]IDSet{},
 		quotas:            map[string]*ledgerpb.Quota{},
 		policy:            &ledgerpb.Policy{},
 		durableCellCounts: map[string]int{},

@@ -82,6 +82,7 @@ func (c *custodian) addCheckpoint(transaction *ledgerpb.Transaction, task *ledge
 		Content: content, WorkDone: reported.WorkDone, CommittedAt: transaction.Time,
 		OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
 	}
+	inheritStateHistory(checkpoint, previous)
 	if ledger.HasData(content) {
 		object := c.editObject(transaction.Time, old)
 		if checkpoint.Holders = c.acknowledgeContent(object, content, receipts, old.Cell); checkpoint.Holders == nil {
@@ -123,6 +124,7 @@ func (c *custodian) completeTransaction(transaction *ledgerpb.Transaction) {
 		if task.Spec == nil || !ledger.NeedsObject(task.Spec) {
 			continue
 		}
+		c.recordUnsavedLogs(transaction, task)
 		switch {
 		case ledger.IsFinished(task) && c.state.Object(task.Id) != nil:
 			c.retireObject(transaction.Time, c.includeObject(transaction, task), task)
@@ -160,16 +162,21 @@ func (c *custodian) prepareReplicas(transaction *ledgerpb.Transaction, object *l
 	}
 }
 
-// retireObject keeps the object of a finished task while it has a result. A program
-// that was running leaves its logs on its cell, for as long as the object exists.
+// retireObject keeps the object of a finished task while it has a result or unsaved logs.
+// A program that failed or was rejected keeps its state too, which its tenant can download.
 func (c *custodian) retireObject(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
-	if len(object.Content.GetResultTree()) == 0 && (task.Spec.Exec == nil || !ledger.IsStarted(c.state.Task(task.Id))) {
+	if len(object.Content.GetResultTree()) == 0 && len(object.UnsavedLogs) == 0 {
 		object.Deleted = true
 		return
 	}
 	object.ExpiresAt = now + c.getObjectRetention()
 	if object.Content == nil {
 		object.ReservedBytes = 0
+		return
+	}
+	isUnfinishedWork := task.Status == ledgerpb.Status_STATUS_FAILED || task.Status == ledgerpb.Status_STATUS_REJECTED
+	if object.KeepsState = task.Spec.Exec != nil && isUnfinishedWork; object.KeepsState {
+		object.ReservedBytes = getContentBytes(object.Content)
 		return
 	}
 	// A checkpoint must be stored whole by the transaction that acknowledges it. Repair releases its state afterwards.
@@ -187,9 +194,9 @@ func releaseState(object *ledgerpb.Object) {
 	object.ReservedBytes = content.ResultBytes
 }
 
-// hasObsoleteState reports whether the object stores the state of a finished task.
+// hasObsoleteState reports whether the object stores a state that its finished task does not keep.
 func hasObsoleteState(object *ledgerpb.Object) bool {
-	return object.ExpiresAt != 0 && len(object.Content.GetStateTree()) > 0
+	return object.ExpiresAt != 0 && !object.KeepsState && len(object.Content.GetStateTree()) > 0
 }
 
 func (c *custodian) getObjectRetention() int64 {

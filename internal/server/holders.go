@@ -89,6 +89,11 @@ func (s *Server) newTransport() *checkpoint.Transport {
 // openResult connects to a holder of the acknowledged result tree of the object
 // that find returns. It returns nil if there is no such tree.
 func (s *Server) openResult(ctx context.Context, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
+	return s.openTree(ctx, checkpoint.ResultTree, find)
+}
+
+// openTree is openResult for either tree. find must ensure that a requested state tree exists.
+func (s *Server) openTree(ctx context.Context, kind checkpoint.TreeKind, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
 	for attempt := 1; ; attempt++ {
 		object, err := find()
 		if err != nil || object == nil || len(object.Content.GetResultTree()) == 0 {
@@ -104,7 +109,7 @@ func (s *Server) openResult(ctx context.Context, find func() (*storedObject, err
 		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
 		errs := []error{errors.New("no cell serves a verified copy")}
 		for _, holder := range holders {
-			tree, err := s.newTransport().OpenResult(ctx, holder, checkpoint.ObjectID(object.Id), version, getRelayPriority())
+			tree, err := s.newTransport().OpenTree(ctx, holder, checkpoint.ObjectID(object.Id), version, kind, getRelayPriority())
 			if err == nil {
 				return tree, nil
 			}

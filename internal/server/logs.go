@@ -25,8 +25,8 @@ const (
 	logPrefix        = driver.LogDirectoryName + "/"
 )
 
-// logRelay streams one task's logs. They come from the running instance if it
-// answers, and otherwise from the acknowledged result. Both hold the files of
+// logRelay streams one task's logs. They come from the cells that keep unsaved logs, and then
+// from the running instance if it answers, or else from the acknowledged result. All hold the files of
 // earlier instances too, and the positions keep anything from being sent twice.
 type logRelay struct {
 	*Server
@@ -36,6 +36,8 @@ type logRelay struct {
 	cursors []*logCursor
 	// relayedContent is the last acknowledged version that has been read.
 	relayedContent *ledgerpb.Content
+	// relayedUnsavedEpoch is the last epoch whose unsaved logs have been read, or named as lost.
+	relayedUnsavedEpoch uint64
 }
 
 type logCursor struct {
@@ -77,20 +79,24 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 	if err != nil {
 		return true, err
 	}
+	if object == nil && task.Spec.GetExec() != nil && ledger.IsFinished(task) && task.StartedAt != 0 {
+		return true, explainMissingData(task)
+	}
 	if object != nil && task.Spec.Exec != nil {
-		if ledger.IsStarted(task) && r.relayRunning(ctx, task, object) == nil {
+		if err := r.relayUnsaved(ctx, task, object); err != nil {
+			wait.Sleep(ctx, logPollInterval)
+			return ledger.IsFinished(task), err
+		}
+		pollCount := 1
+		if r.follow {
+			pollCount = logPollsPerQuery
+		}
+		if ledger.IsStarted(task) && r.relayInstance(ctx, object, task.Cell, task.Epoch, pollCount) == nil {
 			return false, nil
 		}
-		if ledger.IsFinished(task) && task.Status != ledgerpb.Status_STATUS_SUCCEEDED && object.cells[task.Cell].GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED {
-			// An instance that was stopped without a result leaves its logs on its cell, which may be moving them just now.
-			for range 2 {
-				if r.relayRunning(ctx, task, object) == nil {
-					return true, nil
-				}
-			}
-		}
 		if ledger.CompareVersions(object.Content, r.relayedContent) > 0 {
-			if err = r.relayAcknowledged(ctx); err == nil {
+			// A newer version may follow an instance whose unsaved logs this record does not name yet.
+			if err = r.relayAcknowledged(ctx, object.Content.Epoch); err == nil {
 				r.relayedContent = object.Content
 			}
 		}
@@ -101,21 +107,22 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 	return isFinished, err
 }
 
-func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object *storedObject) error {
-	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(task.Cell), checkpoint.ObjectID(task.Id), getRelayPriority())
+// relayInstance sends the logs that a cell has of the instance with the given epoch, and looks for more pollCount-1 times.
+func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch uint64, pollCount int) error {
+	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, getRelayPriority())
 	if err != nil {
 		return err
 	}
 	defer tree.Close()
-	for range logPollsPerQuery {
+	for range pollCount {
 		fileSizes, err := listFileSizes(tree, "")
-		if err == nil && !joblog.HasEpoch(fileSizes, task.Epoch) {
+		if err == nil && !joblog.HasEpoch(fileSizes, epoch) {
 			err = checkpoint.ErrNotFound
 		}
 		if err == nil {
-			err = r.relaySegments(tree, "", fileSizes)
+			err = r.relaySegments(tree, "", fileSizes, epoch)
 		}
-		if err != nil || !r.follow || ledger.IsFinished(task) {
+		if err != nil || pollCount == 1 {
 			return err
 		}
 		wait.Sleep(ctx, logPollInterval)
@@ -123,19 +130,19 @@ func (r *logRelay) relayRunning(ctx context.Context, task *ledgerpb.Task, object
 	return nil
 }
 
-func (r *logRelay) relayAcknowledged(ctx context.Context) error {
-	tree, fileSizes, err := r.openTaskResult(ctx, r.key, logPrefix)
+func (r *logRelay) relayAcknowledged(ctx context.Context, lastEpoch uint64) error {
+	tree, fileSizes, err := r.openTaskTree(ctx, r.key, checkpoint.ResultTree, logPrefix)
 	if tree == nil {
 		return err
 	}
 	defer tree.Close()
-	return convertCellError(ctx, r.relaySegments(tree, logPrefix, fileSizes))
+	return convertCellError(ctx, r.relaySegments(tree, logPrefix, fileSizes, lastEpoch))
 }
 
-func (r *logRelay) relaySegments(tree *checkpoint.RemoteTree, prefix string, fileSizes map[string]int64) error {
+func (r *logRelay) relaySegments(tree *checkpoint.RemoteTree, prefix string, fileSizes map[string]int64, lastEpoch uint64) error {
 	for _, cursor := range r.cursors {
 		for _, segment := range joblog.SelectSegments(cursor.name, fileSizes) {
-			if segment.End().Compare(cursor.position) <= 0 {
+			if segment.End().Compare(cursor.position) <= 0 || segment.Start.Epoch > lastEpoch {
 				continue
 			}
 			if err := r.relaySegment(tree, prefix, segment, cursor); err != nil {

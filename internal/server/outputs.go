@@ -5,8 +5,10 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -38,16 +40,28 @@ func (s *Server) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*ledg
 	task := result.Tasks[0]
 	object, err := s.queryObject(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Object{Object: task.Id}})
 	if err == nil && object == nil && ledger.IsFinished(task) && len(task.Checkpoint.GetContent().GetResultTree()) > 0 {
-		err = status.Errorf(codes.NotFound, "the outputs and logs of task %q have expired", key.RequestId)
+		err = explainMissingData(task)
 	}
 	return task, object, err
 }
 
-// openTaskResult returns a task's acknowledged result tree with the size of each
+// explainMissingData returns the error for a finished task whose object no longer exists.
+func explainMissingData(task *ledgerpb.Task) error {
+	if task.Failure == ledger.CheckpointDestroyedFailure {
+		return status.Errorf(codes.DataLoss, "every copy of the outputs and logs of task %q was destroyed", task.RequestId)
+	}
+	return status.Errorf(codes.NotFound, "the outputs and logs of task %q have expired", task.RequestId)
+}
+
+// openTaskTree returns one of a task's acknowledged trees with the size of each
 // file below prefix. The tree is nil if the task has none.
-func (s *Server) openTaskResult(ctx context.Context, key *ledgerpb.TaskKey, prefix string) (*checkpoint.RemoteTree, map[string]int64, error) {
-	tree, err := s.openResult(ctx, func() (*storedObject, error) {
-		_, object, err := s.findTaskData(ctx, key)
+func (s *Server) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string) (*checkpoint.RemoteTree, map[string]int64, error) {
+	tree, err := s.openTree(ctx, kind, func() (*storedObject, error) {
+		task, object, err := s.findTaskData(ctx, key)
+		if err == nil && kind == checkpoint.StateTree && (object == nil || !object.KeepsState || len(object.Content.GetStateTree()) == 0) {
+			err = status.Errorf(codes.FailedPrecondition, "task %q has no state to download: only a program that failed or was rejected "+
+				"after a checkpoint keeps one, and its status is %s", key.RequestId, strings.TrimPrefix(task.Status.String(), "STATUS_"))
+		}
 		return object, err
 	})
 	if tree == nil {
@@ -59,6 +73,35 @@ func (s *Server) openTaskResult(ctx context.Context, key *ledgerpb.TaskKey, pref
 		return nil, nil, convertCellError(ctx, err)
 	}
 	return tree, fileSizes, nil
+}
+
+// openTaskFiles opens a task's outputs, or the state that it keeps, and returns their files by name. The tree may be nil.
+func (s *Server) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool) (*checkpoint.RemoteTree, map[string]checkpoint.FileInfo, error) {
+	kind, prefix := checkpoint.ResultTree, outputPrefix
+	if isState {
+		kind, prefix = checkpoint.StateTree, ""
+	}
+	tree, fileSizes, err := s.openTaskTree(ctx, key, kind, prefix)
+	files := make(map[string]checkpoint.FileInfo, len(fileSizes))
+	for path, size := range fileSizes {
+		files[escapeInvalidUTF8(path)] = checkpoint.FileInfo{Path: prefix + path, Size: size}
+	}
+	return tree, files, err
+}
+
+// escapeInvalidUTF8 replaces each byte of path that is not UTF-8, which no protobuf string can hold, by %XX.
+func escapeInvalidUTF8(path string) string {
+	var escaped strings.Builder
+	for len(path) > 0 {
+		character, length := utf8.DecodeRuneInString(path)
+		if character == utf8.RuneError && length == 1 {
+			fmt.Fprintf(&escaped, "%%%02X", path[0])
+		} else {
+			escaped.WriteRune(character)
+		}
+		path = path[length:]
+	}
+	return escaped.String()
 }
 
 // listFileSizes returns the sizes of the files below prefix, by path without it.
@@ -79,13 +122,13 @@ func (s *outputService) ListOutputs(ctx context.Context, request *umbrav1.ListOu
 		return nil, err
 	}
 	response := &umbrav1.ListOutputsResponse{}
-	tree, fileSizes, err := s.openTaskResult(ctx, key, outputPrefix)
+	tree, files, err := s.openTaskFiles(ctx, key, request.CheckpointState)
 	if tree == nil {
 		return response, err
 	}
 	tree.Close()
-	for name, size := range fileSizes {
-		response.Outputs = append(response.Outputs, &umbrav1.OutputFile{Name: name, SizeBytes: size})
+	for name, file := range files {
+		response.Outputs = append(response.Outputs, &umbrav1.OutputFile{Name: name, SizeBytes: file.Size})
 	}
 	slices.SortFunc(response.Outputs, func(a, b *umbrav1.OutputFile) int { return cmp.Compare(a.Name, b.Name) })
 	return response, nil
@@ -101,7 +144,7 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 	if checker.CheckCount("ranges", len(request.Ranges), client.MaxOutputRanges); checker.Err() != nil || len(request.Ranges) == 0 {
 		return checker.Err()
 	}
-	tree, fileSizes, err := s.openTaskResult(ctx, key, outputPrefix)
+	tree, files, err := s.openTaskFiles(ctx, key, request.CheckpointState)
 	if err != nil {
 		return err
 	}
@@ -109,31 +152,31 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 		defer tree.Close()
 	}
 	for _, requested := range request.Ranges {
-		size, exists := fileSizes[requested.Name]
+		file, exists := files[requested.Name]
 		if !exists {
 			return status.Errorf(codes.NotFound, "task %q has no committed output %.300q", key.RequestId, requested.Name)
 		}
-		offset := checker.CheckRange("ranges.offset", requested.Offset, size)
+		offset := checker.CheckRange("ranges.offset", requested.Offset, file.Size)
 		if checker.Err() != nil {
 			return checker.Err()
 		}
-		if err := sendOutput(stream, tree, requested.Name, offset, request.IncludeSha256); err != nil {
+		if err := sendOutput(stream, tree, file.Path, requested.Name, offset, request.IncludeSha256); err != nil {
 			return convertCellError(ctx, err)
 		}
 	}
 	return nil
 }
 
-func sendOutput(stream umbrav1.OutputService_ReadOutputsServer, tree *checkpoint.RemoteTree, name string, offset int64, includesSHA256 bool) error {
+func sendOutput(stream umbrav1.OutputService_ReadOutputsServer, tree *checkpoint.RemoteTree, path, name string, offset int64, includesSHA256 bool) error {
 	sendPiece := func(data []byte) error {
 		piece := &umbrav1.ReadOutputsResponse{Name: name, Offset: offset, Data: bytes.Clone(data)}
 		offset += int64(len(data))
 		return stream.Send(piece)
 	}
 	if !includesSHA256 {
-		return tree.ReadFile(outputPrefix+name, offset, sendPiece)
+		return tree.ReadFile(path, offset, sendPiece)
 	}
-	digest, err := tree.ReadFileAndSHA256(outputPrefix+name, offset, sendPiece)
+	digest, err := tree.ReadFileAndSHA256(path, offset, sendPiece)
 	if err != nil {
 		return err
 	}

@@ -151,6 +151,11 @@ func addObject(state *ledger.State, object *ledgerpb.Object, result *shardpb.Que
 	for _, replica := range object.GetReplicas() {
 		result.Cells = append(result.Cells, summarizeCell(state.Cell(replica.Cell), result.Time, 1))
 	}
+	for _, logs := range object.GetUnsavedLogs() {
+		if cell := state.Cell(logs.Cell); cell != nil {
+			result.Cells = append(result.Cells, summarizeCell(cell, result.Time, 1))
+		}
+	}
 }
 
 func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {

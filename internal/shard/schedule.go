@@ -14,7 +14,7 @@ import (
 // makeFullUpdate returns the whole schedule of a cell.
 func makeFullUpdate(cell *ledger.Cell, sequence uint64) *agentpb.ScheduleUpdate {
 	update := &agentpb.ScheduleUpdate{
-		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record, Objects: slices.Collect(cell.Objects()),
+		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record, Objects: cell.ListScheduledObjects(),
 	}
 	for task := range cell.Tasks() {
 		if ledger.IsStarted(task) {
@@ -80,18 +80,28 @@ func addTaskToSchedules(task ledger.Replacement[ledgerpb.Task], getUpdate func(s
 }
 
 func addObjectToSchedules(object ledger.Replacement[ledgerpb.Object], getUpdate func(string) *agentpb.ScheduleUpdate) {
-	for _, replica := range object.Old.GetReplicas() {
-		if ledger.FindReplica(object.New, replica.Cell) != nil {
-			continue
+	visitScheduledCells(object.Old, func(name string) {
+		if ledger.IsScheduledOn(object.New, name) {
+			return
 		}
-		if update := getUpdate(replica.Cell); update != nil {
+		if update := getUpdate(name); update != nil && !slices.Contains(update.RemovedObjectIds, object.Old.Id) {
 			removeRecord(&update.Objects, &update.RemovedObjectIds, object.Old.Id)
 		}
-	}
-	for _, replica := range object.New.GetReplicas() {
-		if update := getUpdate(replica.Cell); update != nil {
+	})
+	visitScheduledCells(object.New, func(name string) {
+		if update := getUpdate(name); update != nil {
 			putRecord(&update.Objects, &update.RemovedObjectIds, object.New)
 		}
+	})
+}
+
+// visitScheduledCells calls visit, perhaps more than once, for each cell on which object is scheduled. object may be nil.
+func visitScheduledCells(object *ledgerpb.Object, visit func(cellName string)) {
+	for _, replica := range object.GetReplicas() {
+		visit(replica.Cell)
+	}
+	for _, logs := range object.GetUnsavedLogs() {
+		visit(logs.Cell)
 	}
 }
 

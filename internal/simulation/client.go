@@ -127,6 +127,9 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	}
 	if w.DrawPercent(30) {
 		spec.Exec, spec.MaxAttempts = &umbrav1.ExecJob{Command: []string{"job"}}, 2
+		if spec.Duration%2 == 0 {
+			spec.StopSignal, spec.StopGracePeriod = "SIGTERM", 1_000
+		}
 		spec.MaxDuration *= world.DrawOne[int64](w.World, 1, 2)
 		spec.MayOverrun = spec.MaxDuration == spec.Duration && w.DrawPercent(80)
 		spec.CheckpointMode = world.DrawOne(w.World, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC)

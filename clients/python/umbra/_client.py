@@ -3,6 +3,7 @@
 import json
 import os
 import time
+import warnings
 from base64 import b64decode
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -246,19 +247,23 @@ class Client:
         upload_file(self._transport, {"tenant": self._tenant, "name": name}, Path(path), on_progress)
         return name
 
-    def list_outputs(self, request_id: str) -> dict[str, int]:
-        """Return the size in bytes of each committed output, by name."""
-        response = self._transport.call(
-            "OutputService/ListOutputs", self._get_key(request_id), TRANSFER_SILENCE_SECONDS
-        )
+    def list_outputs(self, request_id: str, *, checkpoint_state: bool = False) -> dict[str, int]:
+        """Return the size in bytes of each committed output, by name.
+
+        checkpoint_state selects the files of the last checkpoint of a task that failed or was rejected instead.
+        """
+        request = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
+        response = self._transport.call("OutputService/ListOutputs", request, TRANSFER_SILENCE_SECONDS)
         return {output["name"]: int(output.get("sizeBytes", 0)) for output in response.get("outputs", [])}
 
-    def download_outputs(self, request_id: str, directory: StrPath) -> list[Path]:
+    def download_outputs(self, request_id: str, directory: StrPath, *, checkpoint_state: bool = False) -> list[Path]:
         """Write the committed outputs below directory, replacing files of the same names, and return their paths.
 
         A file appears only once it matches its digest. Calls may overlap, also across processes.
+        checkpoint_state is as in list_outputs.
         """
-        key, sizes = self._get_key(request_id), self.list_outputs(request_id)
+        key = self._get_key(request_id) | ({"checkpointState": True} if checkpoint_state else {})
+        sizes = self.list_outputs(request_id, checkpoint_state=checkpoint_state)
         paths = {name: resolve_output_path(Path(directory), name) for name in sizes}
         map_concurrently(lambda name: download_output(self._transport, key, name, sizes[name], paths[name]), sizes)
         return list(paths.values())
@@ -266,9 +271,14 @@ class Client:
     def read_logs(
         self, request_id: str, *, follow: bool = False
     ) -> Iterator[tuple[Literal["stdout", "stderr"], bytes]]:
-        """Yield the pieces of a job's two output streams. With follow, continue until the task has finished."""
+        """Yield the pieces of a job's two output streams. With follow, continue until the task has finished.
+
+        Logs that were lost with a cell cause a warning.
+        """
         request = self._get_key(request_id) | {"follow": follow}
         for response in self._transport.stream("OutputService/ReadLogs", lambda: request, TRANSFER_SILENCE_SECONDS):
+            if "loss" in response:
+                warnings.warn(response["loss"], stacklevel=2)
             if "stream" in response:
                 name: Literal["stdout", "stderr"] = "stdout" if response["stream"] == "LOG_STREAM_STDOUT" else "stderr"
                 request[f"{name}Position"] = response.get("end")

@@ -72,7 +72,7 @@ type Purpose int
 const (
 	// PurposeHandoff is the final checkpoint of a move. The job is paused for it.
 	PurposeHandoff Purpose = iota
-	// PurposeResult is the outputs and logs of an instance that has exited. It has no state tree.
+	// PurposeResult is the outputs and logs of an instance that has exited. Only that of a failed program has a state tree.
 	PurposeResult
 	// PurposePrecopy shrinks the handoff. It need not be consistent, and is never reported.
 	PurposePrecopy
@@ -105,7 +105,7 @@ type Operation struct {
 	PartCount int
 	// HasFailed tells the capture of a result that the job's exit was a failure.
 	HasFailed bool
-	// KeepsLogs tells a stop that the task has finished without this instance's result, so that
+	// KeepsLogs tells a stop that the instance has ended without a final checkpoint or result, so that
 	// its logs stay with the object. It tells a deletion to leave those logs.
 	KeepsLogs bool
 	// Scrub makes a check read every chunk.

@@ -206,9 +206,11 @@ func (c *Cell) advanceAbsentJob(j *job) {
 
 func (c *Cell) stopInstance(j *job) {
 	o := c.findObject(j.id)
-	keepsLogs := j.hasUnsavedLogs && o.getRecord().GetExpiresAt() != 0 && !o.isDeleting()
+	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
+	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0
+	keepsLogs := j.hasUnsavedLogs && isNamed && !o.isDeleting()
 	if j.hasUnsavedLogs = false; keepsLogs {
-		o.isStored = true
+		o.isStored, o.hasOnlyLogs = true, false
 	}
 	c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner, KeepsLogs: keepsLogs})
 }

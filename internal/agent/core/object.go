@@ -30,7 +30,8 @@ type store struct {
 // object is everything that the cell has for one object.
 type object struct {
 	id uint64
-	// record is nil if the schedule omits the object, and replica is its entry for this cell.
+	// record is nil if the schedule omits the object, and replica is its entry for this
+	// cell, which is nil if the cell only keeps logs.
 	record  *ledgerpb.Object
 	replica *ledgerpb.Replica
 	// isStored is set if the chunk store may hold something of the object.
@@ -158,7 +159,7 @@ func (c *Cell) advanceObject(o *object) {
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.record == nil:
 		c.releaseObject(o)
-	case !ledger.HasData(content):
+	case o.replica == nil || !ledger.HasData(content):
 		c.releaseAbandonedData(o)
 	case !isSameContent(o.checked, content):
 		// A copy that the ledger does not count must be read before the cell claims it.
@@ -175,7 +176,7 @@ func (c *Cell) advanceObject(o *object) {
 		o.retry.recordFailure(c.now)
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.replica.GetFetching():
-		o.isStored = true
+		o.isStored, o.hasOnlyLogs = true, false
 		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
 	}
 }
@@ -214,12 +215,14 @@ func (c *Cell) releaseObject(o *object) {
 	}
 }
 
-// releaseAbandonedData deletes the unacknowledged versions of a task that has
-// finished without any checkpoint. Its object remains only for its logs.
+// releaseAbandonedData deletes the versions of an object that the cell has only for its
+// logs: it is no replica, or the task has finished without any checkpoint.
 func (c *Cell) releaseAbandonedData(o *object) {
 	j := c.findJob(o.id)
 	isInUse := o.pushCount > 0 || j != nil && (j.operation != nil || j.directoryOwner != nil)
-	if o.record.ExpiresAt != 0 && o.record.Name == "" && o.isStored && !o.hasOnlyLogs && !isInUse && !c.isReconciling() {
+	isAbandoned := o.replica == nil || o.record.ExpiresAt != 0 && o.record.Name == ""
+	if isAbandoned && o.isStored && !o.hasOnlyLogs && !isInUse && !c.isReconciling() {
+		o.checked, o.received, o.isHeld = nil, nil, false
 		c.startObjectOperation(o, &Operation{Kind: OperationDelete, KeepsLogs: true})
 	}
 }

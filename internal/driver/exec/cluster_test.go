@@ -49,6 +49,9 @@ func TestJobsOnCluster(t *testing.T) {
 		{"signalled job saves before its move", testStopSignal},
 		{"busy job is held to its reservation", testCoreLimit},
 		{"cancelled job keeps its logs", testCancelledLogs},
+		{"failed task leaves its state and its other outputs", testFailedTaskDownloads},
+		{"preempted job keeps its logs", testLogsOfPreemptedJob},
+		{"drained cell keeps logs, and their loss is named", testLogsOfDrainedCell},
 		{"logs continue after the agent is killed", testAgentRestart},
 		{"upload survives the loss of its cell and its server", testUploadFailover},
 	} {
@@ -339,9 +342,8 @@ func testAgentRestart(t jobTest) {
 	t.requireNoError(agent.Start(t.Context()))
 	task := t.waitForState("restart", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 	following.Wait()
-	// The follower may have seen the line after the checkpoint before it was lost.
-	expected := fmt.Sprintf("first\nresumed %d\n", task.Epoch)
-	if stored := t.readLogs("restart", false); stored != expected || strings.Replace(followed, "checkpointed\n", "", 1) != expected {
+	expected := fmt.Sprintf("first\ncheckpointed\nresumed %d\n", task.Epoch)
+	if stored := t.readLogs("restart", false); stored != expected || followed != expected {
 		t.Errorf("stored logs = %q, followed logs = %q, expected %q", stored, followed, expected)
 	}
 }

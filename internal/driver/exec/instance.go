@@ -18,7 +18,11 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
-const logSaveTimeout = 5 * time.Second
+const (
+	logSaveTimeout = 5 * time.Second
+
+	fallbackNotice = "umbra: the job failed whenever it resumed from its last checkpoint, so it starts again from an empty state\n"
+)
 
 // instance implements [driver.Instance].
 //
@@ -74,6 +78,9 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 		}
 		defer pipe.writeEnd.Close()
 		i.logs = append(i.logs, pipe)
+	}
+	if job.Task.Checkpoint.GetIsStateAbandoned() {
+		i.logs[1].writeNotice(fallbackNotice)
 	}
 	if i.socket, err = startSocketServer(i); err != nil {
 		return nil, err

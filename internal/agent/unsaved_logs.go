@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+)
+
+// getLogDirectory returns the directory, which need not exist, with the logs of one
+// instance of the task with the given id. A server of 0.1.0 passes epoch 0 for the last.
+func (c *cell) getLogDirectory(id checkpoint.ObjectID, epoch uint64) string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if w := c.workspaces[uint64(id)]; w != nil && (epoch == w.epoch || epoch == 0) {
+		return getLogDirectory(w.job)
+	}
+	return c.store.GetLogDirectory(id)
+}
+
+// keepOrphanedLogs moves the logs of the instances that ended with the previous
+// process into the store. They are deleted from there unless the schedule names them.
+func (c *cell) keepOrphanedLogs() {
+	entries, _ := os.ReadDir(c.getJobsDirectory()) // A cell that has run no job lacks the directory.
+	for _, entry := range entries {
+		job := locateDirectories(filepath.Join(c.getJobsDirectory(), entry.Name()))
+		id, parseErr := strconv.ParseUint(entry.Name(), 10, 64)
+		// Directories that were only prepared for a move have no scratch directory.
+		if _, err := os.Stat(job.ScratchDirectory); err != nil || parseErr != nil {
+			continue
+		}
+		if err := c.store.KeepLogs(checkpoint.ObjectID(id), getLogDirectory(job)); err != nil {
+			c.agent.Logger.Warn("keep logs", "cell", c.name, "id", id, "error", err)
+		}
+	}
+}

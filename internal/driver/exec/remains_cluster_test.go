@@ -1,0 +1,91 @@
+package exec_test
+
+import (
+	"path/filepath"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+)
+
+func (t jobTest) runCommand(arguments ...string) string {
+	t.Helper()
+	output, err := t.cluster.RunCommand(t, arguments...)
+	t.requireNoError(err)
+	return output
+}
+
+func testFallback(t jobTest) {
+	spec := newScriptSpec(`if test -e model; then echo unreadable; exit 1; fi
+		if test $UMBRA_EPOCH = 1; then sleep 0.1; touch model; umbra job checkpoint; exit 1; fi; echo finished`)
+	spec.MaxAttempts = 3
+	t.submit("fallback", spec)
+	task := t.waitForState("fallback", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	if logs := t.readLogs("fallback", false); task.FailedAttempts != 2 || !strings.Contains(logs, "unreadable\n") || !strings.Contains(logs, "starts again") {
+		t.Errorf("failed_attempts = %d, logs = %q, expected one failed resume and a notice", task.FailedAttempts, logs)
+	}
+}
+
+func testFailedTaskDownloads(t jobTest) {
+	spec := newScriptSpec(`echo saved > progress; echo other > $(printf 'caf\351'); umbra job checkpoint; echo torn > progress; echo done > report`)
+	spec.OutputPaths = []string{"missing", "report"}
+	t.submit("incomplete", spec)
+	if task := t.waitForState("incomplete", umbrav1.TaskState_TASK_STATE_FAILED); !strings.Contains(task.Failure, "missing") {
+		t.Errorf("failure = %q, expected it to name the missing path", task.Failure)
+	}
+	t.requireFile(filepath.Join(t.downloadOutputs("incomplete"), "report"), []byte("done\n"))
+	directory := t.TempDir()
+	t.runCommand("task", "outputs", "incomplete", "--tenant", clustertest.TenantName, "--state", "--output", directory)
+	t.requireFile(filepath.Join(directory, "progress"), []byte("saved\n"))
+	t.requireFile(filepath.Join(directory, "caf%E9"), []byte("other\n"))
+
+	t.submit("complete", newScriptSpec("touch state; umbra job checkpoint"))
+	t.waitForState("complete", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	_, err := t.cluster.Tenant.ListStateFiles(t.Context(), "", "complete")
+	t.requireCode(err, codes.FailedPrecondition)
+}
+
+func testLogsOfDrainedCell(t jobTest) {
+	t.submit("drained", newScriptSpec("echo first; umbra job checkpoint; echo last; sleep 600"))
+	cell := t.waitForLog("drained", "last")
+	_, err := t.cluster.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "drained"})
+	t.requireNoError(err)
+	t.runCommand("cell", "drain", cell)
+	agent := t.cluster.FindProcess(cell)
+	clustertest.WaitUntil(t, "the cell has no copy", func() bool {
+		response, err := t.cluster.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: cell})
+		return err == nil && response.Cell.CopyCount == 0
+	})
+	if logs := t.readLogs("drained", false); logs != "first\nlast\n" {
+		t.Errorf("logs = %q, expected both lines", logs)
+	}
+
+	agent.Kill()
+	var logs, loss string
+	t.requireNoError(t.cluster.Tenant.ReadLogs(t.Context(), "", "drained", false, func(piece *umbrav1.ReadLogsResponse) error {
+		logs, loss = logs+string(piece.Data), loss+piece.Loss
+		return nil
+	}))
+	if logs != "first\n" || !strings.Contains(loss, cell) {
+		t.Errorf("logs = %q, loss = %q, expected the checkpointed line and the name of the cell", logs, loss)
+	}
+	t.requireNoError(agent.Start(t.Context()))
+	t.runCommand("cell", "restore", cell)
+}
+
+func testLogsOfPreemptedJob(t jobTest) {
+	spec := newScriptSpec(`echo "epoch $UMBRA_EPOCH"; if test $UMBRA_EPOCH = 1; then sleep 600; fi`)
+	spec.PowerWatts, spec.ForbidSuspension, spec.Priority, spec.Platforms = 1_500, true, umbrav1.Priority_PRIORITY_BATCH, []string{"p0"}
+	t.submit("preempted", spec)
+	t.waitForLog("preempted", "epoch 1")
+	for _, requestID := range []string{"critical-1", "critical-2", "critical-3"} {
+		t.runCommand("task", "submit", "--tenant", clustertest.TenantName, "--id", requestID, "--power", "1500W", "--duration", "3s",
+			"--deadline", "5s", "--priority", "critical", "--platform", "p0", "--synthetic")
+	}
+	t.waitForState("preempted", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	if logs := t.readLogs("preempted", false); !strings.HasPrefix(logs, "epoch 1\nepoch ") {
+		t.Errorf("logs = %q, expected a line of each instance", logs)
+	}
+}

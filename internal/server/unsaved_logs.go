@@ -1,0 +1,73 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A cell may move an instance's logs into its store during a read, which then fails.
+const maxUnsavedLogReads = 3
+
+// relayUnsaved sends the logs of each instance that has ended without a final checkpoint
+// or result, with all that precede them. It names those that their cell cannot serve.
+func (r *logRelay) relayUnsaved(ctx context.Context, task *ledgerpb.Task, object *storedObject) error {
+	for _, logs := range listUnsavedLogs(task, object) {
+		if logs.Epoch <= r.relayedUnsavedEpoch || slices.ContainsFunc(r.cursors, func(c *logCursor) bool { return c.position.Epoch > logs.Epoch }) {
+			continue
+		}
+		isRelayed, loss := r.relayFromCell(ctx, object, logs)
+		if !isRelayed {
+			if err := r.relayAcknowledged(ctx, logs.Epoch); err != nil {
+				return err
+			}
+		}
+		r.relayedUnsavedEpoch = logs.Epoch
+		if loss == "" {
+			continue
+		}
+		loss = fmt.Sprintf("any logs of epoch %d after its last checkpoint were only on cell %s, which %s", logs.Epoch, logs.Cell, loss)
+		if err := r.stream.Send(&umbrav1.ReadLogsResponse{Loss: loss}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listUnsavedLogs adds the entry that 0.1.0 only implied, for a task that it cancelled or ended.
+func listUnsavedLogs(task *ledgerpb.Task, object *storedObject) []*ledgerpb.UnsavedLogs {
+	cell := object.cells[task.Cell]
+	if len(object.UnsavedLogs) == 0 && ledger.IsFinished(task) && task.ExitCode == nil && cell.GetLiveness() == ledgerpb.Liveness_LIVENESS_CONNECTED {
+		return []*ledgerpb.UnsavedLogs{{Epoch: task.Epoch, Cell: task.Cell, Incarnation: cell.Incarnation}}
+	}
+	return object.UnsavedLogs
+}
+
+// relayFromCell sends the logs that one cell keeps. loss says what is wrong with the
+// cell. It is empty, and nothing is relayed, if the instance never ran there.
+func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs *ledgerpb.UnsavedLogs) (isRelayed bool, loss string) {
+	switch cell := object.cells[logs.Cell]; {
+	case cell == nil:
+		return false, "has been retired"
+	case cell.Incarnation != logs.Incarnation:
+		return false, "has lost its disk"
+	case cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED:
+		return false, "is not connected"
+	}
+	var err error
+	for range maxUnsavedLogReads {
+		if err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, 1); err == nil {
+			return true, ""
+		}
+	}
+	if errors.Is(err, checkpoint.ErrNotFound) {
+		return false, ""
+	}
+	return false, "does not serve them: " + err.Error()
+}
