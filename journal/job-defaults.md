@@ -14,13 +14,9 @@ interface, and traced through the code to its worst outcome.
 | A hot receiver receives more slowly | At a heat limit below the safety share its rate is zero, and heartbeats keep the transfer alive. The results of healthy cells then waited for it without end. | Such a holder is replaced like an unreachable one, and is not chosen. |
 | None; found on the way | A job that had exited with status 0 failed for good if its agent lacked descriptors or space to copy its outputs. | It is an interruption, and so is a failure after a call that met such an error. |
 
-## Kept
+The default checkpoint mode was kept at first, and that was wrong: see [checkpoint-modes.md](checkpoint-modes.md).
 
-**A program that cannot continue after `kill -9` must set `UMBRA_CHECKPOINTS=explicit`.** The interface fixes that an unmodified program gets
-crash-consistent checkpoints and restarts from its files, and Umbra restores exactly those files. Whether a program can use them cannot be
-decided from outside. The other default would restart every unmodified program from nothing at each move, which is a loss for all
-programs that do follow the contract. Checkpointing only while no file is open for writing would never catch a database, and would still
-fall between two related files.
+## Kept
 
 **The wait on two platforms itself.** The alternative is to acknowledge copies on one platform while the shard has two. It costs time and no result.
 

@@ -39,7 +39,7 @@ One check fails there: a shard that has just been added refused two submissions 
   documented and safe to retry. `overload` reports it, so `add_shard_with_cells` fails in some runs.
 - `missing_copy_count` counts only copies for which a cell has been chosen. It does not count undetected corruption, or a dead cell before it is fenced.
 - An interrupted submission can tie its request ID to one shard.
-- [job-defaults.md](job-defaults.md) keeps these by design: a program that is not crash-safe must set `UMBRA_CHECKPOINTS=explicit`; on two
+- [job-defaults.md](job-defaults.md) keeps these by design: on two
   platforms, a silent one delays the other's commits; a very small shard can acknowledge two copies; unchanged chunks of a large state are
   verified by the scrub and on each read, but not by each checkpoint; times after 2262 are not restored.
 
