@@ -283,12 +283,17 @@ class Injector(Disturber):
     def inject_add_shard(self) -> None:
         self.run_command("cluster", "add-shard", str(len(self.get_shards())), *self.cluster.servers)
 
+    def have_published(self, cells: list[str]) -> bool:
+        listed = self.client.list_pages("FleetService/ListCells", "cells")
+        return set(cells) <= {cell["name"] for cell in listed if "publisherIncarnation" in cell}
+
     def inject_add_shard_with_cells(self) -> None:
         """A new shard gets three new platforms, and then its slots while a leader fails."""
         shard, simulator = str(len(self.get_shards())), self.cluster.processes["simulator"]
         platforms = [f"p{len(self.platforms) + index}" for index in range(3)]
         cells = [f"{platform}-c{index}" for platform in platforms for index in range(3)]
         self.workload.cells += cells
+        self.workload.has_unrated_cells = True
         self.inject_add_shard()
         for platform in platforms:
             self.run_command("cluster", "add-platform", platform, "--shard", shard)
@@ -300,6 +305,8 @@ class Injector(Disturber):
         simulator["argv"] += ["--fleet", json.dumps(fleet)]
         self.inject_restart_simulator()
         wait_until(self.is_healthy, RECOVERY_TIMEOUT_SECONDS)
+        wait_until(lambda: self.have_published(cells), RECOVERY_TIMEOUT_SECONDS)
+        self.workload.has_unrated_cells = False
         self.platforms += platforms
         with ThreadPoolExecutor() as pool:
             rebalance = pool.submit(self.run_command, "cluster", "rebalance")

@@ -106,7 +106,7 @@ def check_job_results(history: History) -> Violations:
     final_outputs = get_final_outputs(history)
     for key, task in history.final_tasks.items():
         outputs, labels = final_outputs.get(key, {}), task["spec"]["labels"]
-        step_count = get_number(task["spec"].get("exec", {}).get("env", {}), "STEP_COUNT")
+        step_count = get_number(labels, "step_count")
         has_succeeded = task["state"] == "TASK_STATE_SUCCEEDED"
         if labels["job"] == "fold":
             expected = labels["input"]
@@ -123,7 +123,7 @@ def check_job_results(history: History) -> Violations:
 def check_job_limits(history: History) -> Violations:
     """A job that exceeds its memory or its state fails, with the name of that limit."""
     for key, task in history.final_tasks.items():
-        limit = task["spec"].get("exec", {}).get("env", {}).get("LIMIT")
+        limit = task["spec"]["labels"].get("limit")
         if limit and (task["state"] != "TASK_STATE_FAILED" or limit not in task.get("failure", "")):
             yield f"{key} exceeded its {limit}, and is {task['state']}: {task.get('failure')}"
 

@@ -56,15 +56,29 @@ def check_durability(history: History) -> Violations:
             yield f"{key} is listed {counts[key]} times"
 
 
+def are_specs_equal(first: Json, second: Json) -> bool:
+    """Compares two views of a spec. Only the tenant's has the values of env."""
+    environments = [spec.get("exec", {}).get("env", {}) for spec in (first, second)]
+    redacted = {name: value for env in environments for name, value in env.items() if value == "[redacted]"}
+    views = [
+        spec | {"exec": spec["exec"] | {"env": {name: redacted.get(name, value) for name, value in env.items()}}}
+        if env
+        else spec
+        for spec, env in zip((first, second), environments, strict=True)
+    ]
+    return views[0] == views[1]
+
+
 def check_agreement(history: History) -> Violations:
     """P5: a revision has one content, whichever server returned it."""
     for key in history.observations:
         first_seen: dict[str, Json] = {}
         for task in history.list_seen_tasks(key):
             other = first_seen.setdefault(task["revision"], task)
+            fields = [field for field in COMMITTED_FIELDS if task.get(field) != other.get(field)]
             # A batch's result has no spec.
-            compared = [*COMMITTED_FIELDS, "spec"] if "spec" in task and "spec" in other else COMMITTED_FIELDS
-            fields = [field for field in compared if task.get(field) != other.get(field)]
+            if "spec" in task and "spec" in other and not are_specs_equal(task["spec"], other["spec"]):
+                fields.append("spec")
             if fields or (is_finished(task) and task["state"] != other["state"]):
                 yield f"{key}: revision {task['revision']} differs in {fields or 'state'}"
 

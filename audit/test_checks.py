@@ -38,7 +38,8 @@ def build_job_event(kind: str, time: int = 0) -> Json:
 
 def build_events() -> Events:
     """Returns, by name, the events of a task that is approved, commits two outputs and succeeds."""
-    spec = {"powerWatts": 700, "deadline": format_time(50), "stateBytes": "9", "labels": {"job": "chain"}}
+    spec = {"powerWatts": 700, "deadline": format_time(50), "stateBytes": "9"}
+    spec["labels"] = {"job": "chain", "step_count": "2"}
     spec |= {"platforms": ["p0"], "earliestStart": format_time(1), "duration": "1s"}
     spec["exec"] = {"env": {"STEP_COUNT": "2"}}
     decisions = [
@@ -198,6 +199,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("decisions", "submit.response.task.decision.outcome", "OUTCOME_ACCEPTED"),
     ("durability", "final", DELETE),
     ("agreement", "approve.response.task.cell", "p1-c0"),
+    ("agreement", "get.response.task.spec.exec.env.STEP_COUNT", "3"),
     ("agreement", "get.response.task.state", "TASK_STATE_FAILED"),
     ("real_time_order", "get.response.task.revision", "2"),
     ("listings", "listing.listed", []),
@@ -266,7 +268,7 @@ MUTATIONS: list[tuple[str, str, Any]] = [
     ("job_results", "results.outputs.1", DELETE),
     ("job_results", "results.outputs.1", WRONG_LINK),
     ("job_results", "final.task.spec.labels", {"job": "fold", "input": "digest"}),
-    ("job_limits", "final.task.spec.exec.env.LIMIT", "state_bytes"),
+    ("job_limits", "final.task.spec.labels.limit", "state_bytes"),
     ("suspensions", "results.log", "ran 16\n"),
     ("deadlines", "final.task.spec.deadline", format_time(1)),
     ("completion", "final.task.state", "TASK_STATE_REJECTED"),

@@ -65,6 +65,7 @@ class Workload:
         self.live_keys: set[Key] = set()
         self.watched_keys: set[Key] = set()
         self.is_submitting = self.is_watching = True
+        self.has_unrated_cells = False
         self.submitters: list[threading.Thread] = []
         self.observers: list[threading.Thread] = []
 
@@ -248,6 +249,8 @@ class Workload:
         self.probe_error("TaskService/GetTask", {"requestId": request["requestId"]}, "not_found")
         impossible: list[Json] = [{"deadline": format_time(-60)}, {"powerWatts": 5000, "minPowerWatts": 5000}]
         request["spec"] = spec | {"earliestStart": None} | self.random.choice(impossible)
+        if self.has_unrated_cells:  # Those may be of any size, and must not change the answer for the others.
+            request["spec"]["platforms"] = self.platforms
         task = self.choose_client().call_once(TENANTS[0], "TaskService/SubmitTask", request)["task"]
         self.record_probe("validation", request["requestId"], task["decision"]["outcome"], "OUTCOME_REJECTED")
         time.sleep(1)
@@ -302,6 +305,8 @@ class Workload:
         }
         if job == "synthetic":
             return {**spec, "synthetic": {}}
+        # The checks read labels, since an operator cannot see the values of env.
+        spec["labels"]["step_count"] = str(step_count)
         environment = {"STEP_COUNT": str(step_count)}
         if job == "fold":
             environment["UMBRA_CHECKPOINTS"] = "automatic"
@@ -324,6 +329,7 @@ class Workload:
         request_id, script = f"exceed-{next(self.request_numbers)}", (JOB_DIRECTORY / "exceed.sh").read_text()
         spec = self.build_canary_spec(tenant, request_id, "exceed") | {"memoryBytes": 30_000_000}
         spec["exec"] = {"command": ["/bin/sh", "-c", script], "env": {"LIMIT": limit, "UMBRA_CHECKPOINTS": "explicit"}}
+        spec["labels"] = {"job": "exceed", "limit": limit}
         self.client.call_with_retries(tenant, "TaskService/SubmitTask", {"requestId": request_id, "spec": spec})
         wait_until(lambda: not self.is_submitting, 10)
 
