@@ -42,6 +42,7 @@ const (
 type exitLog struct {
 	path     string
 	injector *fault.Injector
+	sync     durable.Syncer
 	// due fires once the oldest unwritten exit may be exitSaveDelay old. It is stopped while no exit is pending.
 	due *time.Timer
 
@@ -66,7 +67,7 @@ type pendingExit struct {
 
 func openExitLog(directory string, injector *fault.Injector) (*exitLog, error) {
 	l := &exitLog{
-		path: filepath.Join(directory, exitLogName), injector: injector, due: time.NewTimer(exitSaveDelay),
+		path: filepath.Join(directory, exitLogName), injector: injector, sync: (*os.File).Sync, due: time.NewTimer(exitSaveDelay),
 		pending: map[exitKey]pendingExit{}, recordCount: -1,
 	}
 	encoded, err := os.ReadFile(l.path)
@@ -176,9 +177,9 @@ func (l *exitLog) flush(minAge time.Duration) error {
 	l.injector.DelaySync()
 	var err error
 	if isRewrite {
-		recordCount, err = 0, durable.WriteFile(l.path, append([]byte(exitLogHeader), encoded...), 0o600)
+		recordCount, err = 0, l.sync.WriteFile(l.path, append([]byte(exitLogHeader), encoded...), 0o600)
 	} else {
-		err = appendAndSync(l.path, encoded)
+		err = l.appendAndSync(encoded)
 	}
 	if err == nil {
 		l.recordCount = recordCount + len(reports)
@@ -204,11 +205,11 @@ func (l *exitLog) takeUnwritten(minAge time.Duration) (reports []*ledgerpb.Repor
 	return reports, isRewrite
 }
 
-func appendAndSync(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+func (l *exitLog) appendAndSync(data []byte) error {
+	file, err := os.OpenFile(l.path, os.O_WRONLY|os.O_APPEND, 0)
 	if err != nil {
 		return err
 	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, l.sync(file), file.Close())
 }

@@ -304,17 +304,24 @@ func FuzzDecodeManifest(f *testing.F) {
 	}})
 	requireNoError(f, err)
 	f.Add(seed)
+	seed, err = proto.Marshal(&pb.Manifest{ChunkSize: 2 * minChunkSize, IsCompact: true, Entries: []*pb.Entry{
+		{Path: []byte("a"), Kind: kindDirectory},
+		{Path: []byte("b"), ParentNumber: 1, Size: 5000, ChunkDigests: generateBytes(1, digestSize), HoleSizes: []int64{4096}, ChunkSizes: []int64{904}},
+		{Path: []byte("c"), Kind: kindHardLink, OriginalNumber: 2},
+	}})
+	requireNoError(f, err)
+	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		manifest, err := decodeManifest(encoded)
 		if err != nil {
 			return
 		}
-		for _, entry := range manifest.Entries {
-			if !filepath.IsLocal(string(entry.Path)) {
-				t.Errorf("accepted path %q", entry.Path)
+		for _, e := range manifest.entries {
+			if !filepath.IsLocal(e.getPath()) {
+				t.Errorf("accepted path %q", e.getPath())
 			}
 		}
-		for c := range iterateChunks(manifest.ChunkSize, manifest.Entries...) {
+		for c := range manifest.iterateChunks() {
 			if c.size <= 0 || c.size > maxChunkSize {
 				t.Errorf("accepted a chunk of %d bytes", c.size)
 			}

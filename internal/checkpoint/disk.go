@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 const temporarySuffix = ".tmp"
@@ -35,8 +36,8 @@ func createTemporaryFile(directory string) (*os.File, error) {
 
 // syncAndEvict makes file durable and drops it from the page cache, so that the
 // next read shows what the disk holds.
-func syncAndEvict(file *os.File) error {
-	if err := file.Sync(); err != nil {
+func (s *Store) syncAndEvict(file *os.File) error {
+	if err := s.sync(file); err != nil {
 		return err
 	}
 	return evictFromCache(file)
@@ -59,9 +60,9 @@ func listDirectory(path string) ([]string, error) {
 	return names, nil
 }
 
-// classifyReadError marks a truncated or unreadable stored file as corrupt.
+// classifyReadError marks a truncated stored file as corrupt.
 func classifyReadError(err error) error {
-	if isEndOfFile(err) || errors.Is(err, unix.EIO) {
+	if isEndOfFile(err) {
 		return fmt.Errorf("%w: %w", err, ErrCorrupt)
 	}
 	return err
@@ -74,37 +75,5 @@ func classifyMissingFile(err error) error {
 	return err
 }
 
-// RemoveTree is [os.RemoveAll] for a tree that a job has written, whose
-// directories may deny their owner access.
-func RemoveTree(path string) error {
-	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	root, err := os.OpenRoot(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	if err := grantOwnerAccess(root, filepath.Base(path)); err != nil {
-		return err
-	}
-	return os.RemoveAll(path)
-}
-
-func grantOwnerAccess(parent *os.Root, name string) error {
-	if err := parent.Chmod(name, 0o700); err != nil {
-		return err
-	}
-	root, err := parent.OpenRoot(name)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	entries, err := fs.ReadDir(root.FS(), ".")
-	for _, entry := range entries {
-		if err == nil && entry.IsDir() {
-			err = grantOwnerAccess(root, entry.Name())
-		}
-	}
-	return err
-}
+// RemoveTree is [os.RemoveAll] for a tree that a job has written. See [filetree.Remove].
+func RemoveTree(path string) error { return filetree.Remove(path) }

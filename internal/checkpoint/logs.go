@@ -7,8 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const logDirectoryName = "logs"
@@ -26,7 +24,7 @@ func (s *Store) KeepLogs(id ObjectID, directory string) error {
 		return err
 	}
 	destination := s.GetLogDirectory(id)
-	if err := durable.CreateDirectory(destination); err != nil {
+	if err := os.MkdirAll(destination, 0o700); err != nil {
 		return err
 	}
 	for _, info := range files {
@@ -34,11 +32,11 @@ func (s *Store) KeepLogs(id ObjectID, directory string) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(file.Sync(), file.Close(), os.Link(file.Name(), filepath.Join(destination, info.Path))); err != nil {
+		if err := errors.Join(s.sync(file), file.Close(), os.Link(file.Name(), filepath.Join(destination, info.Path))); err != nil {
 			return err
 		}
 	}
-	return durable.SyncDirectory(destination)
+	return errors.Join(s.sync.SyncDirectory(destination), s.sync.SyncDirectory(s.getObjectDirectory(id)), s.syncParents())
 }
 
 // logDirectory is a flat directory of growing files that only the agent writes.

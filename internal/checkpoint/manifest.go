@@ -1,37 +1,130 @@
 package checkpoint
 
 import (
-	"fmt"
 	"iter"
-	"path"
-	"path/filepath"
-	"strings"
-
-	"google.golang.org/protobuf/proto"
+	"sort"
 
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 const (
 	minChunkSize = 4 << 10
 	maxChunkSize = 1 << 20
-	// maxSparseChunkCount keeps the manifest of a sparse tree within 2 MiB, up to 64 GiB.
-	maxSparseChunkCount = 1 << 16
 	// segmentSize is the part of a file that one worker captures or restores.
 	segmentSize = 4 << 20
+
+	kindFile      = pb.EntryKind_ENTRY_KIND_FILE
+	kindDirectory = pb.EntryKind_ENTRY_KIND_DIRECTORY
+	kindSymlink   = pb.EntryKind_ENTRY_KIND_SYMLINK
+	kindHardLink  = pb.EntryKind_ENTRY_KIND_HARD_LINK
+	kindFIFO      = pb.EntryKind_ENTRY_KIND_FIFO
 )
 
-// chooseChunkSize returns the chunk size for a tree of dataBytes, or apparentBytes
-// with its holes, whose previous version used previousSize (0 if there is none).
+// manifest describes one directory tree. Its size depends on neither the length of paths nor that of holes.
+type manifest struct {
+	// No chunk crosses a multiple of chunkSize.
+	chunkSize int64
+	rootMode  *uint32 // as in pb.Manifest
+	// A directory precedes its children, and an entry precedes its hard links.
+	entries []*entry
+	// encoded is set, with its format, once the manifest has been encoded or decoded. Its digest identifies the tree.
+	encoded []byte
+	format  uint32
+}
+
+// entry is one name in a tree.
+type entry struct {
+	entryKey
+	kind          pb.EntryKind
+	mode          uint32
+	modifiedNanos int64
+	// pathBytes is the length of the path from the root.
+	pathBytes int
+	// A file has a size, and extents in ascending order. The rest of it is holes.
+	size    int64
+	extents []extent
+	// target is a symlink's content.
+	target string
+	// original is the first entry with the inode of a hard link.
+	original *entry
+	// directory is set for a directory.
+	directory *filetree.Directory
+}
+
+// entryKey identifies an entry within its manifest. The root is the nil parent.
+type entryKey struct {
+	parent *entry
+	name   string
+}
+
+// extent is a chunk at an offset in a file.
+type extent struct {
+	offset int64
+	chunk
+}
+
+func (e extent) getEnd() int64 { return e.offset + int64(e.size) }
+
+func (k entryKey) countPathBytes() int {
+	if k.parent == nil {
+		return len(k.name)
+	}
+	return k.parent.pathBytes + 1 + len(k.name)
+}
+
+func (k entryKey) getParentDirectory() *filetree.Directory {
+	if k.parent == nil {
+		return nil
+	}
+	return k.parent.directory
+}
+
+func (k entryKey) getPath() string { return k.getParentDirectory().JoinPath(k.name) }
+
+// callInParent passes a descriptor of the entry's directory in tree to call.
+func (k entryKey) callInParent(tree *filetree.Tree, operation string, call func(parent int) error) error {
+	return tree.Call(operation, k.getParentDirectory(), k.name, call)
+}
+
+func (m *manifest) getEntries() []*entry {
+	if m == nil {
+		return nil
+	}
+	return m.entries
+}
+
+func (m *manifest) indexEntries() map[entryKey]*entry {
+	entries := make(map[entryKey]*entry, len(m.getEntries()))
+	for _, e := range m.getEntries() {
+		entries[e.entryKey] = e
+	}
+	return entries
+}
+
+// iterateChunks yields the chunks of every file, with repeats.
+func (m *manifest) iterateChunks() iter.Seq[chunk] {
+	return func(yield func(chunk) bool) {
+		for _, e := range m.getEntries() {
+			for _, stored := range e.extents {
+				if !yield(stored.chunk) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// chooseChunkSize returns the chunk size for a tree of dataBytes, whose previous
+// version used previousSize (0 if there is none).
 //
 // A version costs about one chunk per modified range, for the range's edges, and
 // one digest per chunk, for the manifest. With a handful of ranges the sum is least
-// near the square root of 8*dataBytes: 16 KiB for 20 MB, 512 KiB for 20 GB. A hole
-// takes a digest too, so a sparse tree may need larger chunks. A new
+// near the square root of 8*dataBytes: 16 KiB for 20 MB, 512 KiB for 20 GB. A new
 // size invalidates every stored chunk, so it must be four times the previous one.
-func chooseChunkSize(dataBytes, apparentBytes, previousSize int64) int64 {
+func chooseChunkSize(dataBytes, previousSize int64) int64 {
 	size := int64(minChunkSize)
-	for size < maxChunkSize && (size*size < 8*dataBytes || size*maxSparseChunkCount < apparentBytes) {
+	for size < maxChunkSize && size*size < 8*dataBytes {
 		size *= 2
 	}
 	if size < 4*previousSize {
@@ -42,86 +135,23 @@ func chooseChunkSize(dataBytes, apparentBytes, previousSize int64) int64 {
 
 func divideRoundingUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
 
-// getChunk returns the chunk at index of a file that is split at chunkSize.
-func getChunk(file *pb.Entry, chunkSize, index int64) chunk {
-	return chunk{
-		digest: Digest(file.ChunkDigests[index*digestSize:]),
-		size:   int(min(chunkSize, file.Size-index*chunkSize)),
-	}
-}
-
-func countChunks(file *pb.Entry) int64 { return int64(len(file.GetChunkDigests()) / digestSize) }
-
-// iterateChunks yields the chunks of entries that are not holes, with repeats.
-func iterateChunks(chunkSize int64, entries ...*pb.Entry) iter.Seq[chunk] {
-	return func(yield func(chunk) bool) {
-		for _, entry := range entries {
-			for index := range countChunks(entry) {
-				if c := getChunk(entry, chunkSize, index); !c.isHole() && !yield(c) {
-					return
-				}
-			}
+// listAlignedExtents returns the extents of size bytes that are split at multiples of
+// chunkSize. digests has one digest for each, which is zero for a hole.
+func listAlignedExtents(digests []byte, size, chunkSize int64) (extents []extent) {
+	for offset := int64(0); offset < size; offset, digests = offset+chunkSize, digests[digestSize:] {
+		if digest := Digest(digests); digest != (Digest{}) {
+			extents = append(extents, extent{offset, chunk{digest, int(min(chunkSize, size-offset))}})
 		}
 	}
+	return extents
 }
 
-// segment is the chunks [first, end) of one file. An empty file has one.
-type segment struct {
-	file       *pb.Entry
-	first, end int64
+// selectSegment returns those of a file's extents that are in the segment at start.
+func selectSegment(extents []extent, start int64) []extent {
+	return extents[countExtentsBefore(extents, start):countExtentsBefore(extents, start+segmentSize)]
 }
 
-func appendSegments(segments []segment, file *pb.Entry, chunkSize int64) []segment {
-	chunkCount, step := countChunks(file), segmentSize/chunkSize
-	for first := int64(0); first == 0 || first < chunkCount; first += step {
-		segments = append(segments, segment{file, first, min(first+step, chunkCount)})
-	}
-	return segments
-}
-
-// decodeManifest parses a manifest and checks that it is safe to restore: every
-// path is local and unique, and its parent is a directory of the same manifest.
-func decodeManifest(encoded []byte) (*pb.Manifest, error) {
-	manifest := &pb.Manifest{}
-	if err := proto.Unmarshal(encoded, manifest); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w: %w", err, ErrCorrupt)
-	}
-	chunkSize := manifest.ChunkSize
-	if chunkSize < minChunkSize || chunkSize > maxChunkSize {
-		return nil, fmt.Errorf("manifest has chunk_size=%d: %w", chunkSize, ErrCorrupt)
-	}
-	kinds := make(map[string]pb.EntryKind, len(manifest.Entries)+1)
-	kinds["."] = pb.EntryKind_ENTRY_KIND_DIRECTORY
-	for _, entry := range manifest.Entries {
-		if defect := findEntryDefect(entry, chunkSize, kinds); defect != "" {
-			return nil, fmt.Errorf("manifest entry %q: %s: %w", entry.Path, defect, ErrCorrupt)
-		}
-		kinds[string(entry.Path)] = entry.Kind
-	}
-	return manifest, nil
-}
-
-// findEntryDefect describes why entry cannot follow the entries in kinds, or
-// returns "".
-func findEntryDefect(entry *pb.Entry, chunkSize int64, kinds map[string]pb.EntryKind) string {
-	name := string(entry.Path)
-	_, isDuplicate := kinds[name]
-	targetKind, hasTarget := kinds[string(entry.Target)]
-	switch {
-	case len(name) > MaxPathBytes || !filepath.IsLocal(name) || path.Clean(name) != name || strings.Contains(name, "\x00"):
-		return "path is not clean and local"
-	case isDuplicate:
-		return "duplicate path"
-	case kinds[path.Dir(name)] != pb.EntryKind_ENTRY_KIND_DIRECTORY:
-		return "parent is not an earlier directory"
-	case pb.EntryKind_name[int32(entry.Kind)] == "":
-		return "unknown kind"
-	case entry.Size < 0 || entry.Size > MaxTreeBytes || entry.Size > 0 && entry.Kind != pb.EntryKind_ENTRY_KIND_FILE:
-		return "size is out of range"
-	case int64(len(entry.ChunkDigests)) != divideRoundingUp(entry.Size, chunkSize)*digestSize:
-		return "chunk count does not match size"
-	case entry.Kind == pb.EntryKind_ENTRY_KIND_HARD_LINK && (!hasTarget || targetKind != pb.EntryKind_ENTRY_KIND_FILE):
-		return "hard link target is not an earlier file"
-	}
-	return ""
+// countExtentsBefore returns the number of extents that end at or before offset.
+func countExtentsBefore(extents []extent, offset int64) int {
+	return sort.Search(len(extents), func(index int) bool { return extents[index].getEnd() > offset })
 }

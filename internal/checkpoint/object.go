@@ -141,7 +141,7 @@ func (o *object) loadIndex() error {
 		if !isPack || err != nil {
 			continue
 		}
-		p := &pack{number: number, path: filepath.Join(o.directory, name)}
+		p := &pack{store: o.store, number: number, path: filepath.Join(o.directory, name)}
 		if err := p.loadIndex(); err != nil && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
@@ -197,7 +197,7 @@ func (o *object) createPack() (*pack, error) {
 	defer o.mutex.Unlock()
 	o.lastPackNumber++
 	name := fmt.Sprintf("%016x%s", o.lastPackNumber, packSuffix)
-	p := &pack{number: o.lastPackNumber, path: filepath.Join(o.directory, name), file: file}
+	p := &pack{store: o.store, number: o.lastPackNumber, path: filepath.Join(o.directory, name), file: file}
 	o.packs = append(o.packs, p)
 	return p, nil
 }

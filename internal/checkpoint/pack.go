@@ -27,15 +27,15 @@ const (
 //
 //	chunks | per chunk: digest, size (uint32) | chunk count (uint32) | index digest | magic
 type pack struct {
+	store     *Store
 	number    uint64
 	path      string
 	chunks    []chunk
 	dataBytes int64
 	isPaced   bool
 
-	openOnce sync.Once
-	file     *os.File
-	openErr  error
+	openMutex sync.Mutex
+	file      *os.File
 }
 
 // location is where a chunk is stored.
@@ -46,13 +46,15 @@ type location struct {
 }
 
 // openFile returns the pack's file, which stays open until the object closes.
-func (p *pack) openFile() (*os.File, error) {
-	p.openOnce.Do(func() {
-		if p.file == nil {
-			p.file, p.openErr = os.Open(p.path)
-		}
-	})
-	return p.file, p.openErr
+func (p *pack) openFile() (storedFile, error) {
+	p.openMutex.Lock()
+	defer p.openMutex.Unlock()
+	if p.file != nil {
+		return storedFile{p.file, p.store}, nil
+	}
+	opened, err := p.store.openStoredFile(p.path)
+	p.file = opened.File
+	return opened, err
 }
 
 // appendTo appends the chunk at this location to destination, without verifying it.
@@ -99,7 +101,7 @@ func (p *pack) seal() error {
 	if err := p.writeBackGradually(); err != nil {
 		return err
 	}
-	if err := syncAndEvict(p.file); err != nil {
+	if err := p.store.syncAndEvict(p.file); err != nil {
 		return err
 	}
 	if err := p.verify(); err != nil {
@@ -127,7 +129,7 @@ func (p *pack) verify() error {
 		}
 		offset += int64(len(data))
 	}
-	stored, err := readPackIndex(p.file)
+	stored, err := readPackIndex(storedFile{p.file, p.store})
 	if err == nil && !slices.Equal(stored, p.chunks) {
 		return fmt.Errorf("pack index differs from the one written: %w", ErrCorrupt)
 	}
@@ -136,7 +138,7 @@ func (p *pack) verify() error {
 
 // loadIndex reads the chunk list of a sealed pack.
 func (p *pack) loadIndex() error {
-	file, err := os.Open(p.path)
+	file, err := p.store.openStoredFile(p.path)
 	if err != nil {
 		return err
 	}
@@ -146,7 +148,7 @@ func (p *pack) loadIndex() error {
 	return err
 }
 
-func readPackIndex(file *os.File) ([]chunk, error) {
+func readPackIndex(file storedFile) ([]chunk, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err

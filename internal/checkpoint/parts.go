@@ -1,10 +1,6 @@
 package checkpoint
 
-import (
-	"context"
-
-	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
-)
+import "context"
 
 // partMetadata is the metadata of a part.
 const partMetadata = "part"
@@ -22,8 +18,7 @@ func (t *treeCapture) captureParts(ctx context.Context, request CaptureRequest) 
 			return err
 		}
 		version := Version{request.Version.Epoch, request.Version.Sequence - uint64(remainingCount-1)}
-		manifest := &pb.Manifest{ChunkSize: t.chunkSize, Entries: t.entries}
-		part, err := newRecord(request.Object, version, []byte(partMetadata), [treeKindCount]*pb.Manifest{StateTree: manifest})
+		part, err := newRecord(request.Object, version, []byte(partMetadata), [treeKindCount]*manifest{StateTree: t.newManifest()})
 		if err == nil {
 			err = t.writer.commit(part)
 		}

@@ -4,8 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-
-	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
+	"strings"
 )
 
 // FileInfo describes a regular file of a tree.
@@ -18,8 +17,8 @@ type FileInfo struct {
 // storedTree is an open tree. It stays readable if its version is released.
 type storedTree struct {
 	object   *object
-	manifest *pb.Manifest
-	entries  map[string]*pb.Entry
+	manifest *manifest
+	entries  map[entryKey]*entry
 	scratch  buffer
 }
 
@@ -28,28 +27,38 @@ func (s *Store) openTree(id ObjectID, version Version, kind TreeKind) (*storedTr
 	if err != nil {
 		return nil, err
 	}
-	return &storedTree{object: o, manifest: stored.manifests[kind], entries: indexEntries(stored.manifests[kind])}, nil
+	return &storedTree{object: o, manifest: stored.manifests[kind], entries: stored.manifests[kind].indexEntries()}, nil
 }
 
 func (t *storedTree) close() { _ = t.object.close() }
 
 // findFile returns the regular file at path, which may be a hard link, or nil.
-func (t *storedTree) findFile(path string) *pb.Entry {
-	entry := t.entries[path]
-	if entry.GetKind() == pb.EntryKind_ENTRY_KIND_HARD_LINK {
-		return t.entries[string(entry.Target)]
+func (t *storedTree) findFile(path string) *entry {
+	var found *entry
+	for name := range strings.SplitSeq(path, "/") {
+		if found = t.entries[entryKey{found, name}]; found == nil {
+			return nil
+		}
 	}
-	if entry.GetKind() != pb.EntryKind_ENTRY_KIND_FILE {
+	return resolveFile(found)
+}
+
+// resolveFile returns the regular file that e is or links to, or nil.
+func resolveFile(e *entry) *entry {
+	if e.kind == kindHardLink {
+		e = e.original
+	}
+	if e.kind != kindFile {
 		return nil
 	}
-	return entry
+	return e
 }
 
 func (t *storedTree) listFiles() ([]FileInfo, error) {
 	var files []FileInfo
-	for _, entry := range t.manifest.GetEntries() {
-		if file := t.findFile(string(entry.Path)); file != nil {
-			files = append(files, FileInfo{string(entry.Path), file.Size})
+	for _, e := range t.manifest.getEntries() {
+		if file := resolveFile(e); file != nil {
+			files = append(files, FileInfo{e.getPath(), file.size})
 		}
 	}
 	return files, nil
@@ -57,31 +66,45 @@ func (t *storedTree) listFiles() ([]FileInfo, error) {
 
 // readFile writes the verified content of a regular file, from offset to its end,
 // to destination. It follows no symlink.
-func (t *storedTree) readFile(ctx context.Context, path string, offset int64, destination io.Writer) (err error) {
+func (t *storedTree) readFile(ctx context.Context, path string, offset int64, destination io.Writer) error {
 	file := t.findFile(path)
 	if file == nil {
 		return fmt.Errorf("object %d: regular file %q: %w", t.object.id, path, ErrNotFound)
 	}
-	if offset < 0 || offset > file.Size {
-		return fmt.Errorf("read %q: offset=%d is outside its %d bytes", path, offset, file.Size)
+	if offset < 0 || offset > file.size {
+		return fmt.Errorf("read %q: offset=%d is outside its %d bytes", path, offset, file.size)
 	}
-	chunkSize := t.manifest.ChunkSize
-	for offset < file.Size {
+	for offset < file.size {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		c := getChunk(file, chunkSize, offset/chunkSize)
-		data := t.scratch.resize(c.size)
-		if c.isHole() {
-			clear(data)
-		} else if data, err = t.object.readChunk(c, &t.scratch); err != nil {
+		data, err := t.readRange(file, offset)
+		if err != nil {
 			return err
 		}
-		writtenCount, err := destination.Write(data[offset%chunkSize:])
+		writtenCount, err := destination.Write(data)
 		if err != nil {
 			return err
 		}
 		offset += int64(writtenCount)
 	}
 	return nil
+}
+
+// readRange returns the rest of the chunk at offset, or zeros for part of the hole there.
+func (t *storedTree) readRange(file *entry, offset int64) ([]byte, error) {
+	holeEnd := file.size
+	if index := countExtentsBefore(file.extents, offset); index < len(file.extents) {
+		next := file.extents[index]
+		if holeEnd = next.offset; next.offset <= offset {
+			data, err := t.object.readChunk(next.chunk, &t.scratch)
+			if err != nil {
+				return nil, err
+			}
+			return data[offset-next.offset:], nil
+		}
+	}
+	data := t.scratch.resize(int(min(holeEnd-offset, blockBytes)))
+	clear(data)
+	return data, nil
 }

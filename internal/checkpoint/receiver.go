@@ -96,10 +96,9 @@ func (r *receiver) receiveRecord(main *stream) (*record, error) {
 	if size <= 0 || size > int64(maxRecordBytes) || int64(len(offer.PieceDigests)) != divideRoundingUp(size, recordPieceSize)*digestSize {
 		return nil, main.newProtocolError("an offer with record_size=%d and %d bytes of digests", size, len(offer.PieceDigests))
 	}
-	layout := &pb.Entry{Size: size, ChunkDigests: offer.PieceDigests}
-	pieces := make([]chunk, countChunks(layout))
-	for index := range pieces {
-		pieces[index] = getChunk(layout, recordPieceSize, int64(index))
+	var pieces []chunk
+	for _, piece := range listAlignedExtents(offer.PieceDigests, size, recordPieceSize) {
+		pieces = append(pieces, piece.chunk)
 	}
 	r.offer, r.inlineChunks = offer, map[chunk][]byte{}
 	for _, data := range offer.InlineChunks {

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// recordMagic ends in the format version.
-	recordMagic      = "UMBRAVR1"
-	recordPrefixSize = len(recordMagic) + 4 + digestSize
+	// recordMagic is followed by one digit, the highest format of the record's manifests.
+	recordMagic      = "UMBRAVR"
+	recordMagicSize  = len(recordMagic) + 1
+	recordPrefixSize = recordMagicSize + 4 + digestSize
 	maxHeaderBytes   = MaxMetadataBytes + 1024
 	maxRecordBytes   = recordPrefixSize + maxHeaderBytes + treeKindCount*maxManifestBytes
 )
@@ -26,46 +27,55 @@ const (
 type record struct {
 	Snapshot
 	encoded   []byte
-	manifests [treeKindCount]*pb.Manifest // nil for an absent tree
+	manifests [treeKindCount]*manifest // nil for an absent tree
 }
 
-func newRecord(id ObjectID, version Version, metadata []byte, manifests [treeKindCount]*pb.Manifest) (*record, error) {
+func newRecord(id ObjectID, version Version, metadata []byte, manifests [treeKindCount]*manifest) (*record, error) {
 	if len(metadata) > MaxMetadataBytes {
 		return nil, fmt.Errorf("metadata has %d bytes, limit %d: %w", len(metadata), MaxMetadataBytes, ErrTooLarge)
 	}
 	var trees [treeKindCount]*pb.TreeHeader
-	var body []byte
-	for kind, manifest := range manifests {
-		if manifest == nil {
+	var bodies [treeKindCount][]byte
+	var format uint32
+	for kind, m := range manifests {
+		if m == nil {
 			continue
 		}
-		start := len(body)
-		var err error
-		if body, err = (proto.MarshalOptions{}).MarshalAppend(body, manifest); err != nil {
+		if err := m.encode(); err != nil {
 			return nil, err
 		}
-		encoded := body[start:]
-		if len(encoded) > maxManifestBytes {
-			return nil, fmt.Errorf("manifest has %d bytes, limit %d: %w", len(encoded), maxManifestBytes, ErrTooLarge)
+		if bodies[kind] = m.encoded; m.format != pathFormat {
+			format = m.format
 		}
-		digest := computeDigest(encoded)
-		trees[kind] = &pb.TreeHeader{ManifestDigest: digest[:], ManifestSize: int64(len(encoded))}
-		for c := range iterateChunks(manifest.ChunkSize, manifest.Entries...) {
+		digest := computeDigest(m.encoded)
+		trees[kind] = &pb.TreeHeader{ManifestDigest: digest[:], ManifestSize: int64(len(m.encoded))}
+		for c := range m.iterateChunks() {
 			trees[kind].DataBytes += int64(c.size)
 		}
 	}
 	header := &pb.RecordHeader{
 		Object: uint64(id), Epoch: version.Epoch, Sequence: version.Sequence,
-		Metadata: metadata, State: trees[StateTree], Result: trees[ResultTree],
+		Metadata: metadata, State: trees[StateTree], Result: trees[ResultTree], Format: format,
 	}
+	encoded, err := encodeRecord(header, bodies[:]...)
+	if err != nil {
+		return nil, err
+	}
+	return &record{Snapshot: newSnapshot(header), encoded: encoded, manifests: manifests}, nil
+}
+
+func encodeRecord(header *pb.RecordHeader, manifests ...[]byte) ([]byte, error) {
 	encodedHeader, err := proto.Marshal(header)
 	if err != nil {
 		return nil, err
 	}
 	headerDigest := computeDigest(encodedHeader)
-	prefix := binary.LittleEndian.AppendUint32([]byte(recordMagic), uint32(len(encodedHeader)))
-	encoded := bytes.Join([][]byte{prefix, headerDigest[:], encodedHeader, body}, nil)
-	return &record{Snapshot: newSnapshot(header), encoded: encoded, manifests: manifests}, nil
+	prefix := binary.LittleEndian.AppendUint32([]byte(formatMagic(header)), uint32(len(encodedHeader)))
+	return bytes.Join(append([][]byte{prefix, headerDigest[:], encodedHeader}, manifests...), nil), nil
+}
+
+func formatMagic(header *pb.RecordHeader) string {
+	return fmt.Sprint(recordMagic, max(pathFormat, header.Format))
 }
 
 func newTree(header *pb.TreeHeader) Tree {
@@ -88,17 +98,20 @@ func readRecordHeader(reader io.Reader, id ObjectID, version Version) (*pb.Recor
 	if _, err := io.ReadFull(reader, prefix[:]); err != nil {
 		return nil, classifyReadError(err)
 	}
-	size := binary.LittleEndian.Uint32(prefix[len(recordMagic):])
-	if string(prefix[:len(recordMagic)]) != recordMagic || size > maxHeaderBytes {
-		return nil, fmt.Errorf("record has magic=%q, header size=%d: %w", prefix[:len(recordMagic)], size, ErrCorrupt)
+	magic, size := string(prefix[:recordMagicSize]), binary.LittleEndian.Uint32(prefix[recordMagicSize:])
+	if size > maxHeaderBytes {
+		return nil, fmt.Errorf("record has magic=%q, header size=%d: %w", magic, size, ErrCorrupt)
 	}
 	encoded := make([]byte, size)
 	if _, err := io.ReadFull(reader, encoded); err != nil {
 		return nil, classifyReadError(err)
 	}
 	header := &pb.RecordHeader{}
-	if computeDigest(encoded) != Digest(prefix[len(recordMagic)+4:]) || proto.Unmarshal(encoded, header) != nil {
+	if computeDigest(encoded) != Digest(prefix[recordMagicSize+4:]) || proto.Unmarshal(encoded, header) != nil || magic != formatMagic(header) {
 		return nil, fmt.Errorf("record header does not match its digest: %w", ErrCorrupt)
+	}
+	if header.Format > compactFormat {
+		return nil, fmt.Errorf("record has format=%d, and this release reads up to %d: %w", header.Format, compactFormat, errors.ErrUnsupported)
 	}
 	if actual := newSnapshot(header); actual.Object != id || actual.Version != version {
 		return nil, fmt.Errorf("record belongs to object %d version %s: %w", actual.Object, actual.Version, ErrCorrupt)
@@ -117,11 +130,11 @@ func decodeRecord(encoded []byte, id ObjectID, version Version) (*record, error)
 		if tree == nil {
 			continue
 		}
-		manifest := reader.Next(max(0, int(tree.ManifestSize)))
-		if digest := computeDigest(manifest); !bytes.Equal(digest[:], tree.ManifestDigest) {
+		body := reader.Next(max(0, int(tree.ManifestSize)))
+		if digest := computeDigest(body); !bytes.Equal(digest[:], tree.ManifestDigest) {
 			return nil, fmt.Errorf("%s manifest does not match its digest: %w", TreeKind(kind), ErrCorrupt)
 		}
-		if decoded.manifests[kind], err = decodeManifest(manifest); err != nil {
+		if decoded.manifests[kind], err = decodeManifest(body); err != nil {
 			return nil, err
 		}
 	}
@@ -133,8 +146,8 @@ func listChunks(records ...*record) []chunk {
 	var chunks []chunk
 	seen := map[chunk]bool{}
 	for _, r := range records {
-		for _, manifest := range r.manifests {
-			for c := range iterateChunks(manifest.GetChunkSize(), manifest.GetEntries()...) {
+		for _, m := range r.manifests {
+			for c := range m.iterateChunks() {
 				if !seen[c] {
 					seen[c] = true
 					chunks = append(chunks, c)

@@ -6,8 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-
-	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -106,22 +104,28 @@ func (o *object) removeStateTrees() (changedCount int, err error) {
 }
 
 // groupLiveChunks returns, for each pack, the chunks that some version reads
-// from it.
-func (o *object) groupLiveChunks() (map[*pack][]chunk, error) {
-	records, err := o.store.readRecords(o.id)
+// from it. isComplete is unset if a record or a chunk is damaged or missing.
+func (o *object) groupLiveChunks() (liveChunks map[*pack][]chunk, isComplete bool, err error) {
+	versions, err := o.store.listVersions(o.id)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if err := o.loadIndex(); err != nil {
-		return nil, err
+	records, err := o.store.readRecords(o.id)
+	if err == nil {
+		err = o.loadIndex()
 	}
-	liveChunks := map[*pack][]chunk{}
+	if err != nil {
+		return nil, false, err
+	}
+	liveChunks, isComplete = map[*pack][]chunk{}, len(records) == len(versions)
 	for _, c := range listChunks(records...) {
 		if stored, exists := o.findChunk(c.digest); exists {
 			liveChunks[stored.pack] = append(liveChunks[stored.pack], c)
+		} else {
+			isComplete = false
 		}
 	}
-	return liveChunks, nil
+	return liveChunks, isComplete, nil
 }
 
 // selectChunksToCopy returns the live chunks of the packs worth rewriting. Packs
@@ -153,8 +157,8 @@ func selectChunksToCopy(liveChunks map[*pack][]chunk) []chunk {
 // compact copies live chunks out of wasteful packs, which leaves those packs to
 // the sweep. A crash at any point leaves at worst two copies of a chunk.
 func (o *object) compact(ctx context.Context) error {
-	liveChunks, err := o.groupLiveChunks()
-	if err != nil {
+	liveChunks, isComplete, err := o.groupLiveChunks()
+	if err != nil || !isComplete { // The sweep would free nothing.
 		return err
 	}
 	chunks := selectChunksToCopy(liveChunks)
@@ -177,7 +181,8 @@ func (o *object) compact(ctx context.Context) error {
 }
 
 // sweep deletes temporary files and the packs that no version reads from, or
-// all but the logs if no version is left. The object must have no user.
+// all but the logs if no version is left. The object must have no user. While anything
+// is damaged every pack stays, since a later read may succeed and the copy may be the last.
 func (o *object) sweep() error {
 	versions, err := o.store.listVersions(o.id)
 	if err != nil {
@@ -185,9 +190,13 @@ func (o *object) sweep() error {
 	}
 	if len(versions) == 0 {
 		o.updateHealth(func(h *health) { *h = health{} })
+		// A version that outlived its packs in a power loss would count as a copy.
+		if err := o.store.sync.SyncDirectory(o.directory); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		return o.removeAllButLogs()
 	}
-	liveChunks, err := o.groupLiveChunks()
+	liveChunks, isComplete, err := o.groupLiveChunks()
 	if err != nil {
 		return err
 	}
@@ -202,7 +211,7 @@ func (o *object) sweep() error {
 	var deadPaths []string
 	for _, name := range names {
 		path := filepath.Join(o.directory, name)
-		if strings.HasSuffix(name, temporarySuffix) || strings.HasSuffix(name, packSuffix) && !livePaths[path] {
+		if strings.HasSuffix(name, temporarySuffix) || strings.HasSuffix(name, packSuffix) && isComplete && !livePaths[path] {
 			deadPaths = append(deadPaths, path)
 		}
 	}
@@ -210,7 +219,7 @@ func (o *object) sweep() error {
 		return nil
 	}
 	// Released versions must stay deleted, and compacted packs must be durable.
-	if err := durable.SyncDirectory(o.directory); err != nil {
+	if err := o.store.sync.SyncDirectory(o.directory); err != nil {
 		return err
 	}
 	for _, path := range deadPaths {

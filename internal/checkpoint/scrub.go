@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
+	"syscall"
 )
 
 // Scrub reads every version of an object from the disk, and returns [ErrCorrupt]
@@ -31,15 +32,20 @@ func (s *Store) Scrub(ctx context.Context, id ObjectID) error {
 		if err == nil {
 			records = append(records, stored)
 		} else if !errors.Is(err, ErrNotFound) { // released meanwhile
-			recordErr = err
+			recordErr = errors.Join(recordErr, err)
 		}
 	}
 	chunks := listChunks(records...)
 	var corruptCount atomic.Int64
+	var ioErr atomic.Pointer[error]
 	err = forEachParallel(ctx, len(chunks), func(index int, scratch *buffer) error {
 		_, err := o.readChunk(chunks[index], scratch)
 		if errors.Is(err, ErrCorrupt) {
 			corruptCount.Add(1)
+			return nil
+		}
+		if errors.Is(err, syscall.EIO) { // The others are read too, so that all count as corrupt at the same time.
+			ioErr.Store(&err)
 			return nil
 		}
 		return err
@@ -47,13 +53,16 @@ func (s *Store) Scrub(ctx context.Context, id ObjectID) error {
 	if err == nil && corruptCount.Load() > 0 {
 		err = fmt.Errorf("object %d: %d of %d chunks are damaged or missing: %w", id, corruptCount.Load(), len(chunks), ErrCorrupt)
 	}
+	if err == nil && ioErr.Load() != nil {
+		err = *ioErr.Load()
+	}
 	return errors.Join(recordErr, err)
 }
 
 // evictFiles drops the object's files from the page cache.
 func (o *object) evictFiles() error {
 	root, err := os.OpenRoot(o.directory)
-	if isRemoved(err) {
+	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("object %d: %w", o.id, ErrNotFound)
 	}
 	if err != nil {

@@ -33,6 +33,8 @@ type Source struct {
 	// Caching a file costs its writeback. That does not pay in a tree of up to this
 	// many files whose stored chunks are all read again anyway.
 	maxUncachedFileCount int
+	// isDense makes the manifest independent of how the file system allocates the files.
+	isDense bool
 
 	mutex sync.Mutex
 	cache *fileCache
@@ -41,7 +43,7 @@ type Source struct {
 // fileCache holds the unchanging files of the last capture.
 type fileCache struct {
 	chunkSize    int64
-	chunkDigests map[fingerprint][]byte
+	chunkDigests map[fingerprint][]extent
 }
 
 // NewSource returns a Source for directory. Keep it as long as the job runs.

@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const versionSuffix = ".version"
@@ -20,6 +23,12 @@ const versionSuffix = ".version"
 type Store struct {
 	// Faults may be replaced before the first use.
 	Faults DiskFaults
+
+	// Every fsync and every read of stored data goes through these, which tests replace.
+	sync   durable.Syncer
+	readAt func(file *os.File, data []byte, offset int64) (int, error)
+	// failedReads maps a readRange to its readFailures since the last success.
+	failedReads sync.Map
 
 	directory string
 	// isDirectorySynced is set once directory's own entry is durable.
@@ -32,7 +41,10 @@ type Store struct {
 
 // NewStore returns the store in directory, which is created on the first write.
 func NewStore(directory string) *Store {
-	return &Store{Faults: noFaults{}, directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{}}
+	return &Store{
+		Faults: noFaults{}, sync: (*os.File).Sync, readAt: (*os.File).ReadAt,
+		directory: directory, objects: map[ObjectID]*object{}, health: map[ObjectID]*health{},
+	}
 }
 
 func (s *Store) getObjectDirectory(id ObjectID) string {
@@ -95,12 +107,12 @@ func (s *Store) ListSnapshots(id ObjectID) ([]Snapshot, error) {
 
 // GetSnapshot describes one verified version, or returns [ErrNotFound].
 func (s *Store) GetSnapshot(id ObjectID, version Version) (Snapshot, error) {
-	file, err := os.Open(s.getVersionPath(id, version))
+	file, err := s.openStoredFile(s.getVersionPath(id, version))
 	if err != nil {
 		return Snapshot{}, wrapVersionError(id, version, err)
 	}
 	defer file.Close()
-	header, err := readRecordHeader(file, id, version)
+	header, err := readRecordHeader(io.NewSectionReader(file, 0, int64(maxRecordBytes)), id, version)
 	if err != nil {
 		return Snapshot{}, wrapVersionError(id, version, err)
 	}
@@ -108,7 +120,7 @@ func (s *Store) GetSnapshot(id ObjectID, version Version) (Snapshot, error) {
 }
 
 func (s *Store) readRecord(id ObjectID, version Version) (*record, error) {
-	encoded, err := os.ReadFile(s.getVersionPath(id, version))
+	encoded, err := s.readStoredFile(s.getVersionPath(id, version))
 	if err != nil {
 		return nil, wrapVersionError(id, version, classifyReadError(err))
 	}

@@ -20,6 +20,8 @@ var (
 	ErrDiskFull error = syscall.ENOSPC
 	// ErrTooLarge means that a tree exceeds its quota or a format limit.
 	ErrTooLarge = errors.New("size limit exceeded")
+	// ErrChanged means that a tree that had to stay unchanged during its capture did not.
+	ErrChanged = errors.New("the directory changed during its capture")
 	// ErrConflict means that the version is already stored with other content.
 	ErrConflict = errors.New("version already has other content")
 	// ErrUnauthorized means that the peer's Authorize callback refused access.
@@ -34,6 +36,10 @@ const (
 	MaxTreeBytes = 1 << 40
 	// MaxTreeEntries bounds the files, directories and links of a tree.
 	MaxTreeEntries = 1_000_000
+	// MaxTreeNameBytes bounds the sum of a tree's file names and symlink targets.
+	MaxTreeNameBytes = 64 << 20
+	// MaxTreeChunks bounds a tree's chunks. Each separate range of a sparse file is at least one.
+	MaxTreeChunks = 4_000_000
 	// MaxPathBytes bounds a path relative to the tree's root.
 	MaxPathBytes = 4095
 	// MaxMetadataBytes bounds [Snapshot.Metadata].
@@ -110,9 +116,6 @@ type chunk struct {
 	digest Digest
 	size   int
 }
-
-// isHole reports whether the chunk is all zeros, and therefore not stored.
-func (c chunk) isHole() bool { return c.digest == Digest{} }
 
 func (c chunk) verify(data []byte) error {
 	if actual := computeDigest(data); actual != c.digest {

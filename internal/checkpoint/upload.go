@@ -145,7 +145,9 @@ func (t transfer) receiveUpload(s *stream, upload *pb.Upload) (Snapshot, int64, 
 	if err := os.Chtimes(file.Name(), time.Time{}, time.Unix(1, 0)); err != nil {
 		return Snapshot{}, 0, err
 	}
-	snapshot, err := store.Capture(s.ctx, CaptureRequest{Object: t.id, Version: t.version, Result: NewSource(directory)})
+	source := NewSource(directory)
+	source.isDense = true
+	snapshot, err := store.Capture(s.ctx, CaptureRequest{Object: t.id, Version: t.version, Result: source})
 	if err != nil {
 		return Snapshot{}, 0, err
 	}

@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-orbital/umbra/internal/durable"
 )
 
 const (
@@ -251,6 +249,12 @@ func (w *writer) commit(r *record) error {
 	if err := w.flush(); err != nil {
 		return err
 	}
+	// A file system may persist the renames in one directory in any order, so those of the packs come first.
+	if r.State.Bytes+r.Result.Bytes > 0 {
+		if err := o.store.sync.SyncDirectory(o.directory); err != nil {
+			return err
+		}
+	}
 	if err := o.publishRecord(r, temporaryPath); err != nil {
 		return err
 	}
@@ -284,7 +288,7 @@ func (o *object) writeTemporaryRecord(r *record) (path string, err error) {
 	if _, err := file.Write(r.encoded); err != nil {
 		return "", err
 	}
-	if err := syncAndEvict(file); err != nil {
+	if err := o.store.syncAndEvict(file); err != nil {
 		return "", err
 	}
 	stored := make([]byte, len(r.encoded))
@@ -314,7 +318,7 @@ func (o *object) publishRecord(r *record, temporaryPath string) error {
 			return err
 		}
 	}
-	return durable.SyncDirectory(o.directory)
+	return s.sync.SyncDirectory(o.directory)
 }
 
 // createDurably creates the object's directory, unless a version shows that it is durable.
@@ -332,14 +336,14 @@ func (o *object) createDurably() error {
 // syncParents makes the entries of the object directories durable, and once also
 // those of the store's ancestors, any of which the store may have created.
 func (s *Store) syncParents() error {
-	if err := durable.SyncDirectory(s.directory); err != nil || s.isDirectorySynced.Load() {
+	if err := s.sync.SyncDirectory(s.directory); err != nil || s.isDirectorySynced.Load() {
 		return err
 	}
 	path, err := filepath.Abs(s.directory)
 	for err == nil && path != "/" {
 		path = filepath.Dir(path)
 		// What is read-only or not readable was not created by this user.
-		if err = durable.SyncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
+		if err = s.sync.SyncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
 			err = nil
 		}
 	}

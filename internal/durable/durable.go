@@ -10,13 +10,33 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// WriteFile atomically replaces the file at path, with exactly the permissions mode.
+// Syncer is the fsync of a file or a directory: (*os.File).Sync, or in tests a [powerloss.Disk].
+type Syncer func(*os.File) error
+
+// WriteFile is [Syncer.WriteFile] with the operating system's fsync.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	// renameio syncs the file, but not the directory that names it.
-	if err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode)); err != nil {
+	return Syncer((*os.File).Sync).WriteFile(path, data, mode)
+}
+
+// SyncDirectory is [Syncer.SyncDirectory] with the operating system's fsync.
+func SyncDirectory(path string) error { return Syncer((*os.File).Sync).SyncDirectory(path) }
+
+// WriteFile atomically replaces the file at path, with exactly the permissions mode.
+func (sync Syncer) WriteFile(path string, data []byte, mode fs.FileMode) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode))
+	if err != nil {
 		return err
 	}
-	return SyncDirectory(filepath.Dir(path))
+	if _, err = file.Write(data); err == nil {
+		err = sync(file.File)
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(file.Name()))
+	}
+	return sync.SyncDirectory(filepath.Dir(path))
 }
 
 // CreateDirectory creates path and its missing parents, with mode 0700.
@@ -35,10 +55,10 @@ func CreateDirectory(path string) error {
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(path string) error {
+func (sync Syncer) SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(sync(directory), directory.Close())
 }

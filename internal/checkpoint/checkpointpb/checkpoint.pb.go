@@ -217,7 +217,9 @@ type Manifest struct {
 	// A directory precedes its children, and a file precedes its hard links.
 	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The low 12 bits of the st_mode of the tree's root, unless they are 0700.
-	RootMode      *uint32 `protobuf:"varint,3,opt,name=root_mode,json=rootMode,proto3,oneof" json:"root_mode,omitempty"`
+	RootMode *uint32 `protobuf:"varint,3,opt,name=root_mode,json=rootMode,proto3,oneof" json:"root_mode,omitempty"`
+	// Set in format 2, which changes the fields of Entry as described there.
+	IsCompact     bool `protobuf:"varint,4,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,19 +275,33 @@ func (x *Manifest) GetRootMode() uint32 {
 	return 0
 }
 
+func (x *Manifest) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
+}
+
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Relative to the tree's root. Linux paths need not be UTF-8.
+	// Relative to the tree's root. Linux paths need not be UTF-8. In format 2, only the last component.
 	Path []byte    `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Kind EntryKind `protobuf:"varint,2,opt,name=kind,proto3,enum=umbra.checkpoint.EntryKind" json:"kind,omitempty"`
 	// The low 12 bits of st_mode.
 	Mode              uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	ModifiedUnixNanos int64  `protobuf:"varint,4,opt,name=modified_unix_nanos,json=modifiedUnixNanos,proto3" json:"modified_unix_nanos,omitempty"`
 	Size              int64  `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
-	// One 32-byte digest per chunk. The zero digest is a hole.
+	// One 32-byte digest per chunk. In format 1, the zero digest is a hole.
 	ChunkDigests []byte `protobuf:"bytes,6,opt,name=chunk_digests,json=chunkDigests,proto3" json:"chunk_digests,omitempty"`
-	// A symlink's content, or the path of a hard link's file.
-	Target        []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
+	// A symlink's content or, in format 1, the path of a hard link's file.
+	Target []byte `protobuf:"bytes,7,opt,name=target,proto3" json:"target,omitempty"`
+	// Format 2: the entry's directory, and the first entry with a hard link's inode.
+	// Entries are numbered from 1, and the root is 0.
+	ParentNumber   uint32 `protobuf:"varint,8,opt,name=parent_number,json=parentNumber,proto3" json:"parent_number,omitempty"`
+	OriginalNumber uint32 `protobuf:"varint,9,opt,name=original_number,json=originalNumber,proto3" json:"original_number,omitempty"`
+	// Format 2: for each chunk, the size of the hole before it and its own size.
+	HoleSizes     []int64 `protobuf:"varint,10,rep,packed,name=hole_sizes,json=holeSizes,proto3" json:"hole_sizes,omitempty"`
+	ChunkSizes    []int64 `protobuf:"varint,11,rep,packed,name=chunk_sizes,json=chunkSizes,proto3" json:"chunk_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,15 +385,45 @@ func (x *Entry) GetTarget() []byte {
 	return nil
 }
 
+func (x *Entry) GetParentNumber() uint32 {
+	if x != nil {
+		return x.ParentNumber
+	}
+	return 0
+}
+
+func (x *Entry) GetOriginalNumber() uint32 {
+	if x != nil {
+		return x.OriginalNumber
+	}
+	return 0
+}
+
+func (x *Entry) GetHoleSizes() []int64 {
+	if x != nil {
+		return x.HoleSizes
+	}
+	return nil
+}
+
+func (x *Entry) GetChunkSizes() []int64 {
+	if x != nil {
+		return x.ChunkSizes
+	}
+	return nil
+}
+
 // RecordHeader starts a version record. The two manifests follow it.
 type RecordHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        uint64                 `protobuf:"varint,1,opt,name=object,proto3" json:"object,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Metadata      []byte                 `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
-	State         *TreeHeader            `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	Result        *TreeHeader            `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Object   uint64                 `protobuf:"varint,1,opt,name=object,proto3" json:"object,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Metadata []byte                 `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
+	State    *TreeHeader            `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
+	Result   *TreeHeader            `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"`
+	// Repeats the version in the record's magic, unless that is 1, so that damage cannot imitate a later format.
+	Format        uint32 `protobuf:"varint,7,opt,name=format,proto3" json:"format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +498,13 @@ func (x *RecordHeader) GetResult() *TreeHeader {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *RecordHeader) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type TreeHeader struct {
@@ -1158,14 +1211,16 @@ var File_checkpoint_checkpointpb_checkpoint_proto protoreflect.FileDescriptor
 
 const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"(checkpoint/checkpointpb/checkpoint.proto\x12\x10umbra.checkpoint\"\x8c\x01\n" +
+	"(checkpoint/checkpointpb/checkpoint.proto\x12\x10umbra.checkpoint\"\xab\x01\n" +
 	"\bManifest\x12\x1d\n" +
 	"\n" +
 	"chunk_size\x18\x01 \x01(\x03R\tchunkSize\x121\n" +
 	"\aentries\x18\x02 \x03(\v2\x17.umbra.checkpoint.EntryR\aentries\x12 \n" +
-	"\troot_mode\x18\x03 \x01(\rH\x00R\brootMode\x88\x01\x01B\f\n" +
+	"\troot_mode\x18\x03 \x01(\rH\x00R\brootMode\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"_root_mode\"\xe1\x01\n" +
+	"is_compact\x18\x04 \x01(\bR\tisCompactB\f\n" +
+	"\n" +
+	"_root_mode\"\xef\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.EntryKindR\x04kind\x12\x12\n" +
@@ -1173,14 +1228,22 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x13modified_unix_nanos\x18\x04 \x01(\x03R\x11modifiedUnixNanos\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x03R\x04size\x12#\n" +
 	"\rchunk_digests\x18\x06 \x01(\fR\fchunkDigests\x12\x16\n" +
-	"\x06target\x18\a \x01(\fR\x06target\"\xde\x01\n" +
+	"\x06target\x18\a \x01(\fR\x06target\x12#\n" +
+	"\rparent_number\x18\b \x01(\rR\fparentNumber\x12'\n" +
+	"\x0foriginal_number\x18\t \x01(\rR\x0eoriginalNumber\x12\x1d\n" +
+	"\n" +
+	"hole_sizes\x18\n" +
+	" \x03(\x03R\tholeSizes\x12\x1f\n" +
+	"\vchunk_sizes\x18\v \x03(\x03R\n" +
+	"chunkSizes\"\xf6\x01\n" +
 	"\fRecordHeader\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\x04R\x06object\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x122\n" +
 	"\x05state\x18\x05 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x05state\x124\n" +
-	"\x06result\x18\x06 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x06result\"y\n" +
+	"\x06result\x18\x06 \x01(\v2\x1c.umbra.checkpoint.TreeHeaderR\x06result\x12\x16\n" +
+	"\x06format\x18\a \x01(\rR\x06format\"y\n" +
 	"\n" +
 	"TreeHeader\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
