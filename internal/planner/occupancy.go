@@ -72,7 +72,20 @@ func (p *Planner) checkOccupancy(now int64, task *ledgerpb.Task, cell *cellEntry
 	if shortfall := getImmediateFootprint(now, task, cell, occupation).FindShortfall(cell.GetVacancy()); shortfall.IsFound() {
 		return toCause(shortfall)
 	}
+	if occupation.Load.Storage > 0 && !isImmediate(now, occupation.Start) {
+		if shortfall, _ := cell.Timeline.FindShortfall(getStorageRequirement(now, task, occupation)); shortfall.IsFound() {
+			return toCause(shortfall)
+		}
+	}
 	return p.custodian.checkCopyStorage(now, task, cell.Cell, occupation)
+}
+
+// getStorageRequirement returns the storage that must be free on each replica of a new job with occupation.
+// It begins at the earliest start, so that no window waits for storage: a job that ends leaves
+// a result of unknown size, and repair releases its state only later.
+func getStorageRequirement(now int64, task *ledgerpb.Task, occupation timeline.Grant) timeline.Grant {
+	start := min(occupation.Start, max(now, task.Spec.EarliestStart))
+	return timeline.Grant{Start: start, End: occupation.End, Load: timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}}
 }
 
 // checkCopyStorage returns why too few cells besides cell can store the copies of a new job over
@@ -81,13 +94,13 @@ func (c *custodian) checkCopyStorage(now int64, task *ledgerpb.Task, cell *ledge
 	if !ledger.NeedsObject(task.Spec) || c.state.Object(task.Id) != nil {
 		return cause{}, false
 	}
-	occupation.Load = timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}
+	requirement := getStorageRequirement(now, task, occupation)
 	blockingCause := cause{reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE}
 	// An unreachable cell will return or be fenced, so it does not hold up admission.
 	isSufficient := c.hasSufficientHolders(cell, func(other *ledger.Cell) bool {
-		shortfall := occupation.Load.FindShortfall(other.GetVacancy())
+		shortfall := requirement.Load.FindShortfall(other.GetVacancy())
 		if !isImmediate(now, occupation.Start) || !shortfall.IsFound() && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
-			shortfall, _ = other.Timeline.FindShortfall(occupation)
+			shortfall, _ = other.Timeline.FindShortfall(requirement)
 		}
 		if shortfall.IsFound() {
 			blockingCause, _ = toCause(shortfall)
@@ -162,7 +175,7 @@ func (p *Planner) relocateStorageReservations(now int64, cell *cellEntry) {
 func (p *Planner) checkVacancy(now int64, task *ledgerpb.Task) (cause, bool) {
 	cell := p.fleet.cells.Get(task.Cell)
 	// The interval is empty, because the timelines contain the task's own reservation.
-	return p.checkOccupancy(now, task, cell, timeline.Grant{Start: now, End: now, Load: p.computeFootprint(task, cell)})
+	return p.checkOccupancy(now, task, cell, timeline.Grant{Start: now, Load: p.computeFootprint(task, cell)})
 }
 
 // shouldAwaitVacancy reports whether the start of an advance reservation waits for the exit of its predecessor.

@@ -89,36 +89,29 @@ func TestSuspendedJobKeepsItsMemory(t *testing.T) {
 
 func TestReservedWindowHoldsStorageForEveryCopy(t *testing.T) {
 	s := newTestShard(t, 3, 2)
-	start, reservedStarts := s.now+4*second, map[string]int64{}
-	for index := range 18 {
-		requestID := fmt.Sprint("task", index)
-		if task := s.submit(requestID, 10, 20*second, hour, asProgramWithState(cellStorage/3), startingAt(start)); task.Decision.WindowReserved {
-			reservedStarts[requestID] = task.Decision.WindowStart
-		}
-	}
-	s.submit("now", 10, second, 10*second, asProgramWithState(cellStorage/3))
-	s.expectStatus("now", pb.Status_STATUS_STARTED)
-	s.cancel("now")
-	if len(reservedStarts) < 4 {
-		t.Fatalf("%d windows are reserved, expected at least 4", len(reservedStarts))
+	// A cell stores one copy, so two tasks fit at a time.
+	withLargeState := asProgramWithState(cellStorage / 3)
+	s.submitMany("first", 18, 10, 20*second, hour, withLargeState, startingAt(s.now+4*second))
+	s.submitMany("later", 2, 10, 20*second, 2*hour, withLargeState, startingAt(s.now+hour))
+	s.submit("before", 10, second, 10*second, withLargeState)
+	s.expectStatus("before", pb.Status_STATUS_STARTED)
+	s.cancel("before")
+	s.expectReservedWindow("first2", false)
+	s.expectDecision("first2", deferred, "INSUFFICIENT_STORAGE")
+	for _, requestID := range []string{"first0", "first1"} {
+		s.expectReservedWindow(requestID, true)
 	}
 
 	s.advance(4 * second)
 
-	startedCount := 0
-	for requestID, reservedStart := range reservedStarts {
-		task := s.tasks[requestID]
-		if !task.Decision.WindowReserved || reservedStart == start && !ledger.IsStarted(task) {
-			t.Errorf("decision of %q = %v, expected its window from %d", requestID, task.Decision, reservedStart)
-		}
-		if ledger.IsStarted(task) {
-			startedCount++
-			expectEqual(t, "replica count", len(s.state.Object(task.Id).Replicas), ledger.RequiredCopies)
-		}
+	for _, requestID := range []string{"first0", "first1"} {
+		s.expectStatus(requestID, pb.Status_STATUS_STARTED)
+		expectEqual(t, "replica count", len(s.state.Object(s.tasks[requestID].Id).Replicas), ledger.RequiredCopies)
 	}
-	if startedCount == 0 {
-		t.Error("no task has started, expected at least one")
-	}
+	s.advance(4 * minute)
+	s.expectStatus("first17", pb.Status_STATUS_SUCCEEDED)
+	s.expectReservedWindow("later0", true)
+	s.expectReservedWindow("later1", true)
 }
 
 func TestStorageReservationLeavesADrainedCell(t *testing.T) {
