@@ -28,7 +28,7 @@ const (
 	maxLabels       = 64
 	maxLabelBytes   = 256
 	maxPathBytes    = 255
-	// maxSpecBytes bounds a task's record, which the log repeats at each change.
+	// maxSpecBytes bounds the memory of a task on every replica.
 	maxSpecBytes = 64 << 10
 
 	defaultDirtyFraction = 0.1

@@ -198,11 +198,13 @@ func testArtifactAccess(t jobTest) {
 	t.requireNoError(err)
 	_, err = tenant.UploadArtifact(t.Context(), "", "private", strings.NewReader("other!"), 6, nil)
 	t.requireCode(err, codes.AlreadyExists)
-	spec := newScriptSpec("cat /umbra/inputs/private")
+	spec := newScriptSpec("cat /umbra/inputs/private; sleep 600")
 	spec.Inputs = []*umbrav1.Input{{Artifact: "private"}}
 	t.submit("reader", spec)
 	_, err = umbrav1.NewArtifactServiceClient(tenant).DeleteArtifact(t.Context(), &umbrav1.DeleteArtifactRequest{Name: "private"})
 	t.requireCode(err, codes.FailedPrecondition)
+	_, err = tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "reader"})
+	t.requireNoError(err)
 
 	_, err = other.Submit(t.Context(), "reader", spec)
 	t.requireCode(err, codes.InvalidArgument)
