@@ -266,3 +266,19 @@ func TestFIFOAgreesWithASlice(t *testing.T) {
 		}
 	}
 }
+
+func TestTimeoutsExpireAfterClockStepsBackWithoutTransaction(t *testing.T) {
+	f, _ := newLeader(t, 1)
+	f.log.now += 3_600_000
+	f.changeLeader(true)
+	f.log.now -= 3_600_000
+	for range 100 {
+		f.settle()
+		f.log.now += 100
+	}
+	for cell := range f.State().Cells("") {
+		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
+			t.Errorf("cell %s is connected after 10 s of silence, expected it unreachable", cell.Name)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func listMutations() []mutation {
 			{"consensus/recovery.go", "if heartbeat.GetCommit() > limit {", "if heartbeat.GetCommit() > limit && false {"},
 		}},
 		{name: "clock-check", edits: []edit{
-			{"consensus/clock.go", "case sample.agreesWith(origin):", "case true:"},
+			{"consensus/clock.go", "case !peer.clock.agreesWith(origin):", "case false:"},
 		}},
 		{name: "slot-fence", edits: []edit{
 			{"planner/admission.go", "command.SlotTableVersion < fence {", "command.SlotTableVersion < fence && false {"},
