@@ -37,9 +37,9 @@ usage from the log, so replicas of two releases would have disagreed, and old re
 
 A move committed its preemptions first, and then could fail to find a chain of holders. With one of two platforms silent, that made
 31 preemptions and no move in 60 s. Both now commit in one transaction. With the two commits put back, the simulation's new rule fails within
-its quick seeds, the first time at seed 64.
+its quick seeds.
 
 ## Reasons
 
 The rule that a binding budget has less available than requested found one more false reason in 13 of the simulation's 200 quick seeds:
-`INSUFFICIENT_STORAGE` with a terabyte free, for a cell with a disk fault or a checkpoint without a connected holder. That is now `NO_ELIGIBLE_CELL`.
+`INSUFFICIENT_STORAGE` with a terabyte free. That code also stood for a cell with a disk fault, and for a checkpoint without a connected holder. Both are now `NO_ELIGIBLE_CELL`.
