@@ -55,7 +55,7 @@ without any report. It asks the kernel each time, with a request that succeeds o
 
 ## Memory between two polls
 
-Socket and pipe buffers appear in no file of `/proc`, so polling never sees them. `RLIMIT_DATA` counts address
+Some of the kernel's memory appears in no file of `/proc`, so polling never sees it. `RLIMIT_DATA` counts address
 space, and would fail programs that reserve more than they touch. So the agent uses a cgroup after all, as a
 backstop 64 MiB above the limit, where systemd has delegated one. Polling stays the one mechanism that every host
 has. The development machine could not test this, so the driver's tests ran in an emulated Linux 6.1 with cgroup
@@ -64,6 +64,61 @@ no cgroup was left behind.
 
 Storage is still polled. A hard limit needs project quotas or a loop device, and both need root. The filter
 refuses a single `fallocate` beyond the limit; many smaller ones, or plain writes, overshoot until the next poll.
+
+## What the polls missed, and what they counted twice
+
+Real programs broke the limits in both directions. A 600 MiB Python job was killed at 1 GiB, because a child of `vfork`
+shows its parent's memory. A job that appended 70 MiB on XFS was killed at 100 MiB, because XFS preallocates. Meanwhile
+jobs held eight times their limits in files that only a mapping referred to.
+
+The first kind has one cause: a measurement of a running job is no snapshot. A suspected violation is now measured again
+while the job is stopped, and only that result kills. `kcmp` finds a shared address space. A file counts up to its end,
+and the filter removes every way to allocate past it, so XFS needs no allowance.
+
+| Hidden resource | Options | Choice |
+| --- | --- | --- |
+| A `memfd` that is only mapped, or queued in a socket | `/proc/PID/map_files` needs the host's root. Refusing the call breaks programs. | The supervisor answers the call with a nameless file in `/tmp`, which the kernel counts exactly. The price is that it cannot be sealed. |
+| An unlinked state file that is only mapped or queued | Intercepting `mmap` or `unlink` would let them fail with `EINTR`. | Such a file cannot grow, so it gets the bytes that were neither freed nor visible when it appeared, and at least its mapped length. Growth is the lesser of the drop in free space and the job's own writes, so a neighbor's writes alone never count. |
+| A shared anonymous mapping | Resident sizes miss the pages that no process has in its page tables. | It counts at its length, up to the host's total of shared memory. |
+| Pipes and sockets | They appear in no file of `/proc`. | The supervisor duplicates the descriptor and asks. That delays a `close` for microseconds, so it does so only when buffers could break the limit. |
+| Small files | 100,000 files of one byte took 400 MB under a limit of 64 MiB. | The unused ends of blocks count beyond 4 MiB. |
+
+Without a cgroup, a program written for the purpose can still hide memory: by unmapping most of a shared anonymous mapping
+between two polls, in sockets that only a queue refers to, in a thread's private descriptor table, or in other kernel objects.
+
+## A fork is not a vfork
+
+The freezer took any thread that slept in `clone` for a parent in `vfork`. A thread also sleeps there while it copies
+700 MiB of page tables, and its child then started untraced: state changed in 26 of 1,147 pauses. Now the flags must
+include `CLONE_VFORK`, and a child that shares the thread's memory must exist. `clone3` hides its flags from `/proc`, so the
+filter refuses it. The same program then changed nothing in 701 pauses. Native asynchronous I/O is refused, as `io_uring` was.
+
+A stopped thread resumed when its tracer died, a moment before the kernel killed the namespace. `PTRACE_O_EXITKILL` closes that.
+
+## CPU time
+
+A job of 3,000 busy processes, each in its own session, ran for 24 s after a cut and got its cell fenced. The scheduler
+divided two cores among 3,000 autogroups, and the agent's was one of them.
+
+| Option | Verdict |
+| --- | --- |
+| A CPU cgroup | Used where it is delegated. Elsewhere an ordinary user has none, and root would write into another manager's hierarchy. |
+| `SCHED_IDLE` | Enough for one session: 3,000 processes stopped within 0.5 s. It has no effect between autogroups. |
+| Lower each autogroup's weight | The kernel allows ten changes a second, and the job can undo them. |
+| Refuse or fake `setsid` | Breaks programs that kill a process group. |
+| Keep the sessions after the 16th off one CPU | The first 16 still left the supervisor 13% of a core, and the stop took 2.2 s. |
+| Keep the whole job off one CPU once it has over 16 sessions (chosen) | The stop took 0.3 s, together with a first pass that stops processes before it lists their threads. |
+
+These are single runs on two cores of a busy machine. On a host with one CPU and autogroups, the 17th session is refused.
+
+A job's draw was whatever it had declared. The supervisor now keeps a token bucket of CPU time, filled at 95% of the granted
+power divided by a core's. The other 5% cover the bucket's burst, so that the meter's four-second average stays within the grant.
+CPU time is the sum of each process's clock and of what its parents have reaped. The kernel records nothing of a child whose
+parent ignores `SIGCHLD`, so such a child's time after the last sample is neither metered nor limited. `perf_event_open` would count it,
+but Debian and Ubuntu deny that call.
+
+A job at its limit of processes crashed the supervisor of an ordinary user, whose threads counted toward the same limit.
+The supervisor now has 64 more.
 
 ## A cancelled job's logs
 

@@ -42,7 +42,7 @@ func isolate(config setup) error {
 		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte("1"), 0),
 		// Under memory pressure, the kernel kills a job before the agent.
 		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
-		lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount),
+		lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount+reservedThreadCount),
 		lowerLimit(unix.RLIMIT_CORE, 0),
 		// With these, the job cannot leave the scheduling policy that it starts with.
 		lowerLimit(unix.RLIMIT_NICE, 0),
@@ -58,6 +58,16 @@ func lowerLimit(resource int, value uint64) error {
 	}
 	value = min(value, limit.Max)
 	return os.NewSyscallError("setrlimit", syscall.Setrlimit(resource, &syscall.Rlimit{Cur: value, Max: value}))
+}
+
+// setProcessLimit sets the soft RLIMIT_NPROC, within the hard one.
+func setProcessLimit(count uint64) error {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(unix.RLIMIT_NPROC, &limit); err != nil {
+		return os.NewSyscallError("getrlimit", err)
+	}
+	limit.Cur = min(count, limit.Max)
+	return os.NewSyscallError("setrlimit", syscall.Setrlimit(unix.RLIMIT_NPROC, &limit))
 }
 
 // changeOwner gives a tree to the job. No process of the job exists yet.

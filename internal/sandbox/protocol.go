@@ -34,6 +34,8 @@ const (
 
 	// MaxProcessCount bounds the processes and threads of a sandbox.
 	MaxProcessCount = 4096
+	// reservedThreadCount lets the supervisor create threads while the job is at that limit.
+	reservedThreadCount = 64
 )
 
 // Spec describes a sandbox. It is the first JSON message on the control socket.

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
@@ -311,6 +313,25 @@ if len(cpus) > 1 and os.path.exists(path) and open(path).read() == "1\n":
     os.sched_setaffinity(0, cpus)
     for pid in [0] + [child.pid for child in children]: assert os.sched_getaffinity(pid) == cpus - {min(cpus)}
     assert all(os.getsid(child.pid) == child.pid for child in children)`, maxUnconfinedSessions), 1<<30, 1<<20).requireSuccess()
+}
+
+func TestJobCannotRaiseItsProcessLimitOrExhaustTheSupervisors(t *testing.T) {
+	p := startProgram(t, `
+import resource
+hard_limit = resource.getrlimit(resource.RLIMIT_NPROC)[1]
+resource.setrlimit(resource.RLIMIT_NPROC, (hard_limit, hard_limit))
+attributes, thread, count = ctypes.create_string_buffer(128), ctypes.c_ulong(), 1
+libc.pthread_attr_init(attributes)
+libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(1 << 17))
+while count < 5000 and libc.pthread_create(ctypes.byref(thread), attributes, libc.pause, None) == 0: count += 1
+print(count)
+hold()`, 1<<30, 1<<20)
+	waitUntil(t, "the job is at its limit", func() bool { return strings.HasSuffix(p.readOutput(), "\n") })
+	var supervisorLimit unix.Rlimit
+	requireNoError(t, unix.Prlimit(p.supervisor.Process.Pid, unix.RLIMIT_NPROC, nil, &supervisorLimit))
+	if count := parseInteger(strings.TrimSpace(p.readOutput())); count == 0 || count > MaxProcessCount || supervisorLimit.Cur <= MaxProcessCount {
+		t.Errorf("the job has %q threads, and the supervisor a limit of %d, expected %d to separate them", p.readOutput(), supervisorLimit.Cur, MaxProcessCount)
+	}
 }
 
 func TestJobCanResolveNamesAndUseLoopback(t *testing.T) {

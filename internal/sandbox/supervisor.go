@@ -250,6 +250,10 @@ func (s *supervisor) forkCommand(path string) (err error) {
 	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
 		return os.NewSyscallError("sched_setattr", err)
 	}
+	// A user namespace keeps its creator's soft limit as a bound, whatever limit the job sets itself.
+	if err := setProcessLimit(MaxProcessCount); err != nil {
+		return err
+	}
 	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: s.setup.OwnerID, Size: 1}}
 	s.commandPID, err = syscall.ForkExec(path, s.setup.Command, &syscall.ProcAttr{
 		Env: s.setup.Environment, Files: []uintptr{0, 1, 2},
@@ -258,7 +262,7 @@ func (s *supervisor) forkCommand(path string) (err error) {
 			Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
 		},
 	})
-	return err
+	return errors.Join(err, setProcessLimit(MaxProcessCount+reservedThreadCount))
 }
 
 // collectChildren reaps orphans and records ptrace stops. It returns the command's exit, or nil.

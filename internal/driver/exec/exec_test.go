@@ -23,7 +23,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/joblog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
 )
 
@@ -392,10 +391,6 @@ func TestThrottlingKeepsSignalsAndTheJobsOwnStops(t *testing.T) {
 func TestFilterRefusesSystemCalls(t *testing.T) {
 	j := startScript(t, "umbra syscalls; fallocate -l 1M small; fallocate -p -l 5G small; ! fallocate -l 65M large && ! fallocate -l 4097M large")
 	j.requireSuccess()
-}
-
-func TestJobHasAProcessLimit(t *testing.T) {
-	startScript(t, fmt.Sprintf("grep -Eq '^Max processes +%[1]d +%[1]d ' /proc/self/limits", sandbox.MaxProcessCount)).requireSuccess()
 }
 
 // In a delegated cgroup, the kernel may act before the supervisor.
