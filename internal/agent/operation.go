@@ -104,6 +104,7 @@ func (c *cell) findSnapshot(id checkpoint.ObjectID, content *ledgerpb.Content) (
 // captureAndSendParts is Store.Capture, except that it copies each part of a pre-copy along
 // the operation's chain meanwhile. It leaves failures to the replication that follows.
 func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operation, request checkpoint.CaptureRequest, result *core.Result) (checkpoint.Snapshot, error) {
+	request.RequiresUnchangedState = operation.Purpose != core.PurposePrecopy
 	if operation.PartCount <= 1 {
 		return c.store.Capture(ctx, request)
 	}
