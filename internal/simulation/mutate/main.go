@@ -36,15 +36,14 @@ func checkMutations(names []string) error {
 			return fmt.Errorf("names=%q includes an unknown or repeated mutation", names)
 		}
 	}
-	if err := requirePassingTests(""); err != nil {
-		return err
-	}
+	hasPassed := map[string]bool{}
 	var problems []error
 	for _, m := range selected {
-		if m.processTest != "" {
-			if err := requirePassingTests(m.processTest); err != nil {
+		if !hasPassed[m.processTest] {
+			if err := requirePassingTests(m); err != nil {
 				return err
 			}
+			hasPassed[m.processTest] = true
 		}
 		failures, err := runMutatedTests(m)
 		if err == nil && len(failures) == 0 {
@@ -59,8 +58,10 @@ func checkMutations(names []string) error {
 	return errors.Join(problems...)
 }
 
-func requirePassingTests(processTest string) error {
-	failures, err := runMutatedTests(mutation{processTest: processTest})
+// requirePassingTests runs the tests of m without its edits.
+func requirePassingTests(m mutation) error {
+	m.edits = nil
+	failures, err := runMutatedTests(m)
 	if len(failures) > 0 {
 		return errors.Join(err, fmt.Errorf("the tests fail without a mutation: %q", failures))
 	}
@@ -81,6 +82,9 @@ func runMutatedTests(m mutation) ([]string, error) {
 	arguments := []string{"./internal/simulation", "./internal/consensus/...", "./internal/ledger", "./internal/planner", "./internal/agent/core"}
 	if m.processTest != "" {
 		arguments = []string{"-count=1", "-run", m.processTest, "./internal/runner", "./internal/server"}
+	}
+	if m.packages != nil {
+		arguments = append([]string{"-count=1", "-run", m.processTest}, m.packages...)
 	}
 	command := exec.Command("go", append([]string{"test", "-json", "-vet=off"}, arguments...)...)
 	// Through the environment, the overlay also reaches the executable that the process tests build.

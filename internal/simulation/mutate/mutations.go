@@ -6,6 +6,8 @@ type mutation struct {
 	edits []edit
 	// processTest, if set, selects the tests of the packages runner and server to run instead of the deterministic ones.
 	processTest string
+	// packages, if set, replaces those two packages.
+	packages []string
 }
 
 // edit replaces the only occurrence of old in a file under internal/.
@@ -15,7 +17,7 @@ type edit struct{ path, old, new string }
 // planner and again by the ledger, is removed from both.
 func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
-	return []mutation{
+	return append(listSyncMutations(), []mutation{
 		{name: "epoch-check", edits: []edit{
 			{"planner/custodian_checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
 			{"planner/custodian_checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
@@ -74,5 +76,5 @@ func listMutations() []mutation {
 		{name: "submission-gate", processTest: "TestGateHoldsBack", edits: []edit{
 			{"server/submission_gate.go", "return share.heldCount == 0 ||", "return true ||"},
 		}},
-	}
+	}...)
 }
