@@ -42,9 +42,25 @@ A [rounded forecast](simulated-limits.md#a-rise-within-a-millisecond) produces s
   requests unanswered indefinitely. They would block the evacuation, and two chains that cross could deadlock. They count
   for at most 75% of the free heat.
 
-## Remaining limits
+## Flow control
 
-- A full cell with more than 75% of its free heat unanswered (ten stalled streams at 100 Mb/s) can still exceed its
-  limit, if all of them answer within one second while another stream is active.
-- Handshakes, offers and the requests that a sending cell receives are not paced. They matter only if the jobs leave less
-  heat than they cause, which takes 83 KB a second for the first watt.
+Pacing requests left two gaps: stalled streams that answer together, and bytes that nobody requests (handshakes, offers,
+heartbeats, and the requests that a sender receives). The second was not rare. At 10 Mb/s a watt is 8 KB a second, or two handshakes.
+1,500 small stateful jobs on 12 heat-bound cells broke P2 without any fault.
+
+No protocol closes that gap, because its first message is always unrequested, and no headroom does, because any number of peers may
+dial at once. So the agent now sets a limit on its backplane port, in the same message as its jobs' draw, and the port holds back the
+rest. A job gets heat from reception only after the hardware has confirmed the lower limit, and has reported that the last second
+fits in it. That costs one sensor round trip, and only for an increase into the last 150 W. The meter and the checker are unchanged, and
+the port applies whatever limit the agent sets. Requests are still paced, so that the port rarely holds anything and priorities apply.
+
+The limit is never below the bytes of 0.999 W, which is less than the meter's resolution. Otherwise a cell without free heat could
+not send its checkpoints away.
+
+| Backplane | `metered_over_limit` findings in 0.1.0 | With flow control |
+| --- | --- | --- |
+| 1 Mb/s | 24 | 0 |
+| 10 Mb/s | 6 and 14, in two runs | 0 |
+| 10 Gb/s | 0 | 0 |
+
+Goodput stayed at 100% of the bound, except at 1 Mb/s, where it was 99.7%: three deferred tasks of 1,500 were rejected.
