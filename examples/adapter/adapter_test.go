@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,15 @@ func TestAdapterDrivesAClusterWithoutTheSimulator(t *testing.T) {
 
 	writeTelemetry(strings.Replace(string(sample), `"inEclipse"`, `"degraded"`, 1), time.Now())
 	waitForTask("the job has left the degraded cell", func(task *umbrav1.Task) bool { return task.Cell == "p0-c0" && task.MoveCount == 1 })
+
+	// The file forecasts a rise, and is not written again. The limit of 1,250 W identifies this version.
+	forecast := fmt.Sprintf(`"powerLimitWatts": 1250, "forecast": [{"start": %q, "powerLimitWatts": 2000, "heatLimitWatts": 1900}]`,
+		time.Now().Add(3*time.Second).Format(time.RFC3339Nano))
+	writeTelemetry(strings.Replace(string(sample), `"powerLimitWatts": 1300`, forecast, 1), time.Now())
+	waitForCell("the forecast is committed", func(cell *umbrav1.Cell) bool { return cell.PowerLimitWatts == 1250 })
+	waitForCell("the unobserved rise is withdrawn", func(cell *umbrav1.Cell) bool {
+		return len(cell.Timeline) > 0 && !slices.ContainsFunc(cell.Timeline, func(step *umbrav1.TimelineStep) bool { return step.PowerLimitWatts > 1250 })
+	})
 
 	writeTelemetry(string(sample), time.Now().Add(-2*o.validity))
 	waitForCell("expired telemetry lowers the limits", func(cell *umbrav1.Cell) bool { return cell.TelemetryStale && cell.HeatLimitWatts < 1900 })
