@@ -59,8 +59,10 @@ func (s *State) checkCopies(change *Change, replacement Replacement[ledgerpb.Obj
 		if FindReplica(old, replica.Cell) != nil || replica.Verified {
 			continue
 		}
-		cell, storage := s.cells.Get(replica.Cell), timeline.Load{Storage: object.ReservedBytes}
-		if shortfall := storage.FindShortfall(cell.GetVacancy().Plus(storage)); shortfall.IsFound() {
+		cell := s.cells.Get(replica.Cell)
+		// Even an empty replica is refused on a cell whose storage is overcommitted.
+		if vacancy := cell.GetVacancy().Storage; vacancy < 0 {
+			shortfall := timeline.Shortfall{Resource: timeline.Storage, Requested: object.ReservedBytes, Available: vacancy + object.ReservedBytes}
 			return describeShortfall(cell, change.Transaction.Time, shortfall)
 		}
 	}

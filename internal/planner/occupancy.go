@@ -44,8 +44,13 @@ func (p *Planner) computeFootprint(task *ledgerpb.Task, cell *cellEntry) timelin
 	if !ledger.NeedsObject(task.Spec) {
 		return footprint
 	}
-	if object := p.state.Object(task.Id); ledger.FindReplica(object, cell.name) == nil {
-		footprint.Storage = max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes())
+	object := p.state.Object(task.Id)
+	if ledger.FindReplica(object, cell.name) != nil {
+		return footprint
+	}
+	footprint.Storage = max(ledger.ComputeReservedBytes(task.Spec), object.GetReservedBytes())
+	if isStorageOvercommitted(cell.Cell) {
+		footprint.Storage = max(1, footprint.Storage)
 	}
 	return footprint
 }
@@ -114,8 +119,11 @@ func (c *custodian) checkCopyStorage(now int64, task *ledgerpb.Task, cell *ledge
 // advance reservation of another task would then lack storage. task may be nil. An object
 // without CreatedAt is only planned, and needs the storage in the task's window.
 func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, task *ledgerpb.Task) (canStore, hasConflict bool) {
-	if object.ReservedBytes == 0 || ledger.FindReplica(object, cell.Name) != nil {
+	if ledger.FindReplica(object, cell.Name) != nil {
 		return true, false
+	}
+	if object.ReservedBytes == 0 {
+		return !isStorageOvercommitted(cell), false
 	}
 	occupation := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: object.ReservedBytes}}
 	if isPlanned := object.CreatedAt == 0 && ledger.HasAdvanceReservation(task); isPlanned {
@@ -124,6 +132,9 @@ func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, 
 	}
 	return occupation.Load.FitsIn(cell.GetVacancy()), cell.StorageReservationCount() > 0 && !cell.Timeline.CanReserve(occupation)
 }
+
+// isStorageOvercommitted reports whether the ledger refuses any new replica on cell, even an empty one.
+func isStorageOvercommitted(cell *ledger.Cell) bool { return cell.GetVacancy().Storage < 0 }
 
 // reserveStorage sets the StorageCells of task, a new record with an advance reservation: its own
 // cell and, unless it has an object already, keptCells and as many others as its copies need.

@@ -125,6 +125,17 @@ func TestStorageReservationLeavesADrainedCell(t *testing.T) {
 	s.expectReservedWindow("nightly", true)
 }
 
+func TestCellWithOvercommittedStorageGetsNoEmptyReplica(t *testing.T) {
+	s := newTestShard(t, 1, 3)
+	s.submit("large", 10, hour, 2*hour, asProgramWithState(1<<30))
+	s.register("p0-c0", &pb.Agent{DiskId: 1, BootId: 1, StorageBytes: 1 << 20, MemoryBytes: cellMemory})
+
+	task := s.submit("empty", 10, hour, 2*hour, asProgramWithState(0), onCell("p0-c0"))
+
+	s.expectStatus("empty", pb.Status_STATUS_STARTED)
+	expectEqual(t, "replica on p0-c0", ledger.FindReplica(s.state.Object(task.Id), "p0-c0"), nil)
+}
+
 func TestCriticalTaskTakesEachFootprintResourceFromBatchTasks(t *testing.T) {
 	for name, test := range map[string]struct {
 		batchCount int

@@ -146,7 +146,10 @@ func describeIndexes(p *Planner) string {
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)
-		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.quotaHolders, owner.reservedWork))
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.reservedWork))
+		if owner.quotaHolders != nil {
+			lines = append(lines, fmt.Sprint("quota holders ", name, owner.quotaHolders.Items()))
+		}
 	}
 	for key, counts := range p.margins.burstSizes {
 		lines = append(lines, fmt.Sprint("burst ", key, *counts))

@@ -2,8 +2,9 @@ package planner
 
 import (
 	"cmp"
-	"maps"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -16,6 +17,9 @@ import (
 // overQuotaRankStep separates the priorities among the waiters that are over quota. It exceeds any rank.
 const overQuotaRankStep = 1 << 56
 
+// maxQuotaVictims bounds the size of a transaction that takes quota.
+const maxQuotaVictims = ledger.MaxTasksPerCell
+
 // quotaHolder is what the choice of a victim compares of a task that holds quota.
 type quotaHolder struct {
 	id uint64
@@ -24,21 +28,27 @@ type quotaHolder struct {
 	startedAt, power, work int64
 }
 
+// precedes orders holders from the best victim, which within one order is the one that started last.
+func (a quotaHolder) precedes(b quotaHolder) bool {
+	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.startedAt, a.startedAt), cmp.Compare(b.id, a.id)) < 0
+}
+
 // countQuotaHolder observes that task, which holds a reservation, is added or removed, as sign is 1 or -1.
 func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
-	switch {
-	case t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL:
-	case sign < 0:
-		delete(t.quotaHolders, task.Id)
-	case task.Move == nil:
-		order := 3 * int(task.Spec.Priority)
-		if ledger.IsStarted(task) {
-			order++
-		}
-		if ledger.IsStarted(task) && task.Spec.ForbidSuspension {
-			order++
-		}
-		t.quotaHolders[task.Id] = quotaHolder{task.Id, order, task.StartedAt, task.Spec.Power, computeQuotaWork(task)}
+	if t.quotaHolders == nil || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || task.Move != nil {
+		return
+	}
+	item := quotaHolder{task.Id, 3 * int(task.Spec.Priority), task.StartedAt, task.Spec.Power, computeQuotaWork(task)}
+	if ledger.IsStarted(task) {
+		item.order++
+	}
+	if ledger.IsStarted(task) && task.Spec.ForbidSuspension {
+		item.order++
+	}
+	if sign > 0 {
+		t.quotaHolders.Set(item)
+	} else {
+		t.quotaHolders.Delete(item)
 	}
 }
 
@@ -48,7 +58,7 @@ func (p *Planner) resetQuotaHolders(owner *tenant) bool {
 	if limits := p.getQuota(owner.name); limits.runningPower == 0 && limits.reservedWork == 0 {
 		owner.quotaHolders = nil
 	} else if owner.quotaHolders == nil {
-		owner.quotaHolders = map[uint64]quotaHolder{}
+		owner.quotaHolders = btree.NewBTreeGOptions(quotaHolder.precedes, btree.Options{NoLocks: true})
 		return owner.reserved.Power > 0
 	}
 	return false
@@ -74,25 +84,29 @@ func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
 // listQuotaVictims returns the next revisions of the tenant's tasks that must yield their
 // quota to task, or nil if it is not critical, may not start yet, or would still exceed the quota.
 func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
-	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || !isImmediate(now, task.Spec.EarliestStart) {
+	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !isImmediate(now, task.Spec.EarliestStart) {
 		return nil
 	}
-	p.effort += int64(len(owner.quotaHolders))
-	candidates := slices.SortedFunc(maps.Values(owner.quotaHolders), func(a, b quotaHolder) int {
-		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(b.startedAt, a.startedAt), cmp.Compare(b.id, a.id))
-	})
 	limits, usage := p.getQuota(owner.name), *owner
-	var victims []*ledgerpb.Task
-	for _, candidate := range candidates[:min(len(candidates), ledger.MaxTasksPerCell)] {
-		blockingCause, _ := limits.check(task, &usage)
+	var victimIDs []uint64
+	var lastCause cause
+	blockingCause, isExceeded := limits.check(task, &usage)
+	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
+		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
 		usage.reserved.Power -= candidate.power
 		usage.reservedWork -= candidate.work
-		victims = append(victims, p.releaseQuota(now, p.state.Task(candidate.id), blockingCause))
-		if _, isExceeded := limits.check(task, &usage); !isExceeded {
-			return victims
-		}
+		blockingCause, isExceeded = limits.check(task, &usage)
+		return isExceeded && len(victimIDs) < maxQuotaVictims
+	})
+	p.effort += int64(len(victimIDs) / 4)
+	if isExceeded {
+		return nil
 	}
-	return nil
+	var victims []*ledgerpb.Task
+	for _, id := range victimIDs {
+		victims = append(victims, p.releaseQuota(now, p.state.Task(id), lastCause))
+	}
+	return victims
 }
 
 // releaseQuota returns the next revision of old without its reservation. blockingCause is that of the task that takes its quota.

@@ -59,8 +59,8 @@ type tenant struct {
 	isUnderShare bool
 	// overQuotaCounts counts the waiters in tierOverQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
-	// quotaHolders has, by id, the tasks from which a critical one can take quota. It is nil without a hard quota.
-	quotaHolders map[uint64]quotaHolder
+	// quotaHolders has the tasks from which a critical one can take quota. It is nil without a hard quota.
+	quotaHolders *btree.BTreeG[quotaHolder]
 }
 
 type tenantIndex struct {
