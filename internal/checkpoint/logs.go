@@ -28,11 +28,19 @@ func (s *Store) KeepLogs(id ObjectID, directory string) error {
 		return err
 	}
 	for _, info := range files {
+		// An earlier instance may have left the same file, of which this one restored a prefix.
+		keptPath := filepath.Join(destination, info.Path)
+		if kept, err := os.Stat(keptPath); err == nil && kept.Size() >= info.Size {
+			continue
+		}
+		if err := os.Remove(keptPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 		file, err := os.Open(filepath.Join(directory, info.Path))
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(s.sync(file), file.Close(), os.Link(file.Name(), filepath.Join(destination, info.Path))); err != nil {
+		if err := errors.Join(s.sync(file), file.Close(), os.Link(file.Name(), keptPath)); err != nil {
 			return err
 		}
 	}

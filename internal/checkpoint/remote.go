@@ -19,9 +19,6 @@ const (
 	filesPerFrame = 200
 )
 
-// operationReadState lists and reads the files of a version's state tree.
-const operationReadState pb.Operation = 7
-
 // RemoteTree reads individual files from a peer. It is not safe for concurrent
 // use, and must be closed.
 type RemoteTree struct{ stream *stream }
@@ -31,7 +28,7 @@ type RemoteTree struct{ stream *stream }
 func (t *Transport) OpenTree(ctx context.Context, holder Peer, id ObjectID, version Version, kind TreeKind, priority Priority) (*RemoteTree, error) {
 	operation := pb.Operation_OPERATION_READ_RESULT
 	if kind == StateTree {
-		operation = operationReadState
+		operation = pb.Operation_OPERATION_READ_STATE
 	}
 	return t.openRemoteTree(ctx, holder, t.newTransfer(id, version, priority).newHello(operation))
 }
@@ -119,7 +116,7 @@ func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
 	switch operation {
 	case pb.Operation_OPERATION_READ_RESULT:
 		return t.config.Store.openTree(t.id, t.version, ResultTree)
-	case operationReadState:
+	case pb.Operation_OPERATION_READ_STATE:
 		return t.config.Store.openTree(t.id, t.version, StateTree)
 	}
 	if t.config.GetLogDirectory != nil {

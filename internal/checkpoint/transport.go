@@ -251,7 +251,7 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 		return accepted.acceptPush(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_FETCH:
 		return accepted.acceptFetch(s)
-	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == operationReadState,
+	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == pb.Operation_OPERATION_READ_STATE,
 		hello.Operation == pb.Operation_OPERATION_READ_LOGS:
 		return accepted.acceptReader(s, hello.Operation)
 	case hello.Operation == pb.Operation_OPERATION_UPLOAD:

@@ -106,7 +106,7 @@ func (c *custodian) repairObject(now int64, id uint64) {
 	case c.isUnrecoverable(old, task):
 		failed := copyTask(task)
 		finishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
-		failed.Failure = "every copy of the last checkpoint was destroyed"
+		failed.Failure = ledger.CheckpointDestroyedFailure
 		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
 	default:
 		isWaiting = c.planReplicas(now, object, task)

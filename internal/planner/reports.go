@@ -71,6 +71,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	}
 	defer p.custodian.recordJobOutcome(now, old, report)
 	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
+		if !isCellAtFault {
+			recordFailedResume(now, task)
+		}
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
 		}

@@ -90,10 +90,12 @@ const (
 	Operation_OPERATION_JOIN Operation = 3
 	// The dialer lists and reads the files of a version's result tree.
 	Operation_OPERATION_READ_RESULT Operation = 4
-	// The dialer lists and reads the log files of a running job.
+	// The dialer lists and reads the log files of the instance with Hello.epoch.
 	Operation_OPERATION_READ_LOGS Operation = 5
 	// The dialer appends to an artifact's staged content.
 	Operation_OPERATION_UPLOAD Operation = 6
+	// The dialer lists and reads the files of a version's state tree.
+	Operation_OPERATION_READ_STATE Operation = 7
 )
 
 // Enum value maps for Operation.
@@ -106,6 +108,7 @@ var (
 		4: "OPERATION_READ_RESULT",
 		5: "OPERATION_READ_LOGS",
 		6: "OPERATION_UPLOAD",
+		7: "OPERATION_READ_STATE",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -115,6 +118,7 @@ var (
 		"OPERATION_READ_RESULT": 4,
 		"OPERATION_READ_LOGS":   5,
 		"OPERATION_UPLOAD":      6,
+		"OPERATION_READ_STATE":  7,
 	}
 )
 
@@ -1300,7 +1304,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\xad\x01\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xc7\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1308,7 +1312,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0eOPERATION_JOIN\x10\x03\x12\x19\n" +
 	"\x15OPERATION_READ_RESULT\x10\x04\x12\x17\n" +
 	"\x13OPERATION_READ_LOGS\x10\x05\x12\x14\n" +
-	"\x10OPERATION_UPLOAD\x10\x06*\xf1\x01\n" +
+	"\x10OPERATION_UPLOAD\x10\x06\x12\x18\n" +
+	"\x14OPERATION_READ_STATE\x10\a*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

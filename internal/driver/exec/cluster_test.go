@@ -49,6 +49,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"signalled job saves before its move", testStopSignal},
 		{"busy job is held to its reservation", testCoreLimit},
 		{"cancelled job keeps its logs", testCancelledLogs},
+		{"job that fails on every resume starts again", testFallback},
 		{"failed task leaves its state and its other outputs", testFailedTaskDownloads},
 		{"preempted job keeps its logs", testLogsOfPreemptedJob},
 		{"drained cell keeps logs, and their loss is named", testLogsOfDrainedCell},
