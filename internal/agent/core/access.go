@@ -25,7 +25,7 @@ func (c *Cell) BeginPush(objectID uint64, peerCell string) (grant uint64) {
 	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) || o.isDeleting() {
 		return 0
 	}
-	o.isStored, o.hasOnlyLogs = true, false
+	o.markStored()
 	o.pushCount++
 	c.store.receptionCount++
 	return o.replica.Grant

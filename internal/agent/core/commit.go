@@ -149,7 +149,7 @@ func (c *Cell) startCapture(j *job) {
 		c.completeCapture(j, Result{Content: k.content})
 		return
 	}
-	o.isStored = true
+	o.markStored()
 	operation := &Operation{
 		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",

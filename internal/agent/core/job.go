@@ -210,7 +210,7 @@ func (c *Cell) stopInstance(j *job) {
 	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0
 	keepsLogs := j.hasUnsavedLogs && isNamed && !o.isDeleting()
 	if j.hasUnsavedLogs = false; keepsLogs {
-		o.isStored, o.hasOnlyLogs = true, false
+		o.markStored()
 	}
 	c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner, KeepsLogs: keepsLogs})
 }

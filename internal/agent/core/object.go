@@ -82,6 +82,9 @@ func (o *object) getRecord() *ledgerpb.Object {
 	return o.record
 }
 
+// markStored records that the chunk store may get a version or logs of the object.
+func (o *object) markStored() { o.isStored, o.hasOnlyLogs = true, false }
+
 // isDeleting reports whether the data of an earlier grant is being deleted. Nothing may be stored meanwhile.
 func (o *object) isDeleting() bool { return o.operation != nil && o.operation.Kind == OperationDelete }
 
@@ -176,7 +179,7 @@ func (c *Cell) advanceObject(o *object) {
 		o.retry.recordFailure(c.now)
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.replica.GetFetching():
-		o.isStored, o.hasOnlyLogs = true, false
+		o.markStored()
 		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
 	}
 }

@@ -25,3 +25,18 @@ func TestFencedProgramLeavesOnlyItsLogsOnACellThatIsNoReplica(t *testing.T) {
 		t.Errorf("KeepsLogs = %t, %t and %t, expected the logs to go only with the object", stop.KeepsLogs, release.KeepsLogs, last.KeepsLogs)
 	}
 }
+
+func TestCellWithOnlyLogsReleasesWhatALaterInstanceCaptures(t *testing.T) {
+	object := newObject(1, nil)
+	object.Replicas, object.UnsavedLogs = object.Replicas[1:], []*pb.UnsavedLogs{{Epoch: 1, Cell: self}}
+	h := newDisconnectedHarness(t, core.Config{StoredObjects: []uint64{1}})
+	h.connect(object)
+	h.complete(core.OperationDelete, core.Result{})
+	task, _ := h.startJob(1, hour)
+	h.checkpoint()
+
+	h.apply(&agentpb.ScheduleUpdate{RemovedTaskIds: []uint64{task.Id}}, object)
+
+	h.complete(core.OperationStop, core.Result{})
+	h.complete(core.OperationDelete, core.Result{})
+}
