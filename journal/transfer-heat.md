@@ -59,8 +59,10 @@ not send its checkpoints away.
 
 | Backplane | `metered_over_limit` findings in 0.1.0 | With flow control |
 | --- | --- | --- |
-| 1 Mb/s | 24 | 0 |
-| 10 Mb/s | 6 and 14, in two runs | 0 |
+| 100 kb/s | 24 | 0 |
+| 1 Mb/s | 24 | 0 in two runs |
+| 10 Mb/s | 6 and 14, in two runs | 0 with each of three seeds |
 | 10 Gb/s | 0 | 0 |
 
-Goodput stayed at 100% of the bound, except at 1 Mb/s, where it was 99.7%: three deferred tasks of 1,500 were rejected.
+Goodput stayed at 100% of the bound from 10 Mb/s. At 1 Mb/s it fell to 99.7% and 99.5%, as 3 and 17 of the 1,500 tasks were rejected.
+At 100 kb/s the links cannot carry the workload, and neither version finishes it.
