@@ -3,11 +3,10 @@ package agent
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 // minFreeBytes is what a job needs beside its state, for its logs and outputs.
@@ -48,11 +47,9 @@ func (w *workspace) findSpaceShortage() (string, error) {
 // measureDiskUsage returns the bytes allocated to the readable part of a directory tree.
 func measureDiskUsage(directory string) (byteCount int64) {
 	const blockBytes = 512
-	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error { // The callback never fails.
+	_ = filetree.Walk(directory, func(entry *filetree.Entry, err error) error { // The callback never fails.
 		if err == nil {
-			if info, err := entry.Info(); err == nil {
-				byteCount += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
-			}
+			byteCount += entry.Status.Blocks * blockBytes
 		}
 		return nil
 	})

@@ -26,7 +26,7 @@ import (
 )
 
 // The driver enforces a program's limits. These bound what a capture stores
-// beyond them, since the chunks of a very sparse file are larger than its data.
+// beyond them, since a chunk may include some holes.
 const (
 	maxInflation   = 3
 	maxResultBytes = 2 << 30
