@@ -31,3 +31,5 @@ a success. Independently, a sweep deletes no pack while anything in the object i
 reads the real directory, and builds the images that POSIX allows, so it also sees writes that no interface would intercept. That model
 requires two syncs that 0.1.0 lacked: between the renames of packs and of their version, and between the deletion of an object's
 versions and of its packs. The journals of ext4 and XFS keep those in order, but nothing promises it. Each costs one directory sync.
+In three alternating runs on a busy disk, `BenchmarkCheckpoint` took 14 to 22 ms before and 19 to 23 ms after for 64 kB, and 68 to 81 ms
+before and 75 to 105 ms after for 20 MB.

@@ -110,6 +110,7 @@ func TestPowerLossAtEverySyncKeepsAcknowledgedVersionsWhole(t *testing.T) {
 	if packBytes := sumPackBytes(t, store); packBytes > minChunkSize {
 		t.Errorf("packs hold %d bytes, expected a compaction to leave only the result", packBytes)
 	}
+	storeVersion(4, false) // Only one pack has its chunks.
 	clear(oracle.acknowledged)
 	requireNoError(t, store.ReleaseObject(testObject))
 	disk.CheckPowerLoss("after ReleaseObject")
