@@ -73,12 +73,16 @@ def check_agreement(history: History) -> Violations:
     """P5: a revision has one content, whichever server returned it."""
     for key in history.observations:
         first_seen: dict[str, Json] = {}
+        # A redacted spec equals specs that differ from each other, so each is compared with all.
+        distinct_specs: dict[str, list[Json]] = defaultdict(list)
         for task in history.list_seen_tasks(key):
             other = first_seen.setdefault(task["revision"], task)
             fields = [field for field in COMMITTED_FIELDS if task.get(field) != other.get(field)]
-            # A batch's result has no spec.
-            if "spec" in task and "spec" in other and not are_specs_equal(task["spec"], other["spec"]):
-                fields.append("spec")
+            specs = distinct_specs[task["revision"]]
+            if "spec" in task and task["spec"] not in specs:  # A batch's result has no spec.
+                if not all(are_specs_equal(task["spec"], spec) for spec in specs):
+                    fields.append("spec")
+                specs.append(task["spec"])
             if fields or (is_finished(task) and task["state"] != other["state"]):
                 yield f"{key}: revision {task['revision']} differs in {fields or 'state'}"
 

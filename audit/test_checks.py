@@ -306,6 +306,13 @@ class ChecksTest(unittest.TestCase):
         second["commit"]["tasks"][0]["cell"] = "p1-c0"
         self.assertTrue(list(CHECKS["watcher_agreement"](History([first, second]))))
 
+    def test_different_env_values_are_found_after_a_redacted_view(self) -> None:
+        reads = [build_events()["get"] for _ in range(3)]
+        reads[0]["response"]["task"]["spec"]["exec"]["env"]["STEP_COUNT"] = "[redacted]"
+        self.assertFalse(list(CHECKS["agreement"](History(reads))))
+        reads[2]["response"]["task"]["spec"]["exec"]["env"]["STEP_COUNT"] = "3"
+        self.assertTrue(list(CHECKS["agreement"](History(reads))))
+
     def test_flood_that_starves_another_tenant_is_found(self) -> None:
         refusal = build_events()["submit"] | {"code": "resource_exhausted"}
         flood = {"kind": "flood", "start": ORIGIN, "time": ORIGIN + 5}
