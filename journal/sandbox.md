@@ -113,6 +113,9 @@ These are single runs on two cores of a busy machine. On a host with one CPU and
 
 A job's draw was whatever it had declared. The supervisor now keeps a token bucket of CPU time, filled at 95% of the granted
 power divided by a core's. The other 5% cover the bucket's burst, so that the meter's four-second average stays within the grant.
+Four busy loops under 1 W then drew 0.93 to 0.94 W, and one loop under 7.5 W drew 6.8 to 7.0 W. The supervisor of a sleeping
+job went from 3.0% to 3.6% of a core, and takes 6 to 7% under a limit of 1 W. That time is not charged to the job.
+
 CPU time is the sum of each process's clock and of what its parents have reaped. The kernel records nothing of a child whose
 parent ignores `SIGCHLD`, so such a child's time after the last sample is neither metered nor limited. `perf_event_open` would count it,
 but Debian and Ubuntu deny that call.

@@ -149,7 +149,7 @@ func (t *storageTally) addTree(hiddenExtents map[uint64]int64) {
 		if isXFS && allocatedBytes >= minPreallocatedBytes {
 			allocatedBytes = max(0, allocatedBytes-measurePreallocation(entry))
 		}
-		t.addFile(status.Size, allocatedBytes, int64(status.Blksize))
+		t.addFile(status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
 		return nil
 	})
 }
