@@ -50,8 +50,8 @@ func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) boo
 		hasLostReservation(task) || !p.fleet.isMismatch(task.Spec, cell) {
 		return false
 	}
-	step := cell.Timeline.At(now)
-	return !timeline.Load{Power: step.Limit.Power / idleLoadDivisor, Heat: step.Limit.Heat / idleLoadDivisor}.FitsIn(step.Free())
+	step := &cell.Timeline.Steps(now)[0]
+	return !timeline.Load{Power: step.Limit.Power / idleLoadDivisor, Heat: step.Limit.Heat / idleLoadDivisor}.FitsIn(step.Limit.Minus(step.Reserved))
 }
 
 // isRatioGreater reports whether a/b exceeds c/d. None may be negative.

@@ -159,11 +159,13 @@ func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry)
 		demand.Headroom = computeHeadroom(now, &demand, cell, false)
 		return demand
 	}
-	return p.adaptDemand(now, task, p.newDemand(now, task, computeNewInstanceWork(now, task)), cell)
+	demand := p.newDemand(now, task, computeNewInstanceWork(now, task))
+	p.adaptDemand(now, task, &demand, cell)
+	return demand
 }
 
 // adaptDemand adds to the demand of a new instance what it needs on cell in particular.
-func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.Demand, cell *cellEntry) timeline.Demand {
+func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.Demand, cell *cellEntry) {
 	if ledger.NeedsObject(task.Spec) {
 		stagingTime := p.custodian.estimateStagingTime(task, cell.Cell)
 		demand.Work += task.Spec.Power * min(stagingTime, max(0, task.Spec.Deadline-now))
@@ -175,12 +177,11 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand timeline.De
 		demand.OccupiedFrom = now
 	}
 	if now < cell.cut.headroomExpiry {
-		demand.Headroom = computeHeadroom(now, &demand, cell, p.fleet.isLarge(task.Spec))
+		demand.Headroom = computeHeadroom(now, demand, cell, p.fleet.isLarge(task.Spec))
 	}
 	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
 		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
 	}
-	return demand
 }
 
 // computeHeadroom returns the load that a profile for demand leaves free for the rest of a ramp, up to its own end.

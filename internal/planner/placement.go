@@ -103,7 +103,8 @@ func (s *search) probe(cell *cellEntry) bool {
 	if s.firstHost == nil {
 		s.firstHost = cell
 	}
-	demand := p.adaptDemand(s.now, s.task, s.demand, cell)
+	demand := s.demand
+	p.adaptDemand(s.now, s.task, &demand, cell)
 	demand.End = min(demand.End, s.bestCost-1)
 	profile, found := p.fitProfile(s.now, s.task, cell, &demand)
 	if !found {

@@ -78,7 +78,7 @@ func (p *Planner) indexQuotaHolders() {
 // hasPrecedingQuotaWaiter reports whether a task of a higher priority waits for the tenant's quota.
 // A task that has started has work to lose, and does not yield.
 func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
-	return task.StartedAt == 0 && slices.Max(t.overQuotaCounts[task.Spec.Priority+1:]) > 0
+	return t.demoted != nil && task.StartedAt == 0 && slices.Max(t.overQuotaCounts[task.Spec.Priority+1:]) > 0
 }
 
 // listQuotaVictims returns the next revisions of the tenant's tasks that must yield their

@@ -246,8 +246,9 @@ func (f *fleet) reachesShare(load timeline.Load, powerShare int64) bool {
 
 // isCrowdedOut reports whether owner holds less than its share of every resource while another tenant dominates one.
 func (p *Planner) isCrowdedOut(owner *tenant) bool {
-	for _, largest := range p.tenants.largest {
-		if largest != nil && largest != owner && p.fleet.reachesShare(largest.reserved, 1+p.computeShare(largest, owner, minDominantPercent)) {
+	for resource, largest := range p.tenants.largest {
+		isChecked := resource > 0 && largest == p.tenants.largest[resource-1]
+		if largest != nil && largest != owner && !isChecked && p.fleet.reachesShare(largest.reserved, 1+p.computeShare(largest, owner, minDominantPercent)) {
 			return !p.fleet.reachesShare(owner.reserved, p.computeShare(owner, owner, minSharePercent))
 		}
 	}

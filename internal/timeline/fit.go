@@ -87,10 +87,11 @@ func (t *Timeline) Fit(demand *Demand, profile []Grant) ([]Grant, bool) {
 		return profile[:0], false
 	}
 	// Most demands fit as they are, which takes no division for each step.
-	grant := Grant{demand.Start, demand.Start + DivideUp(demand.Work, demand.Load.Power), demand.Load}
-	if grant.Start <= demand.LatestStart && grant.End <= demand.End &&
-		t.CanReserve(Grant{grant.Start, grant.End, grant.Load.Plus(demand.Headroom).Plus(demand.Footprint)}) {
-		return append(profile[:0], grant), true
+	end, load := demand.Start+DivideUp(demand.Work, demand.Load.Power), demand.Load
+	load.add(&demand.Headroom)
+	load.add(&demand.Footprint)
+	if demand.Start <= demand.LatestStart && end <= demand.End && t.findShortStep(demand.Start, end, &load) == nil {
+		return append(profile[:0], Grant{demand.Start, end, demand.Load}), true
 	}
 	return t.fitStepByStep(demand, profile[:0])
 }
@@ -100,7 +101,7 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 	// A run is a sequence of grants without a gap; run indexes the current one.
 	run, remainingBeforeRun := 0, remaining
 	latest := demand.End - DivideUp(remaining, demand.Load.Power)
-	steps := t.Steps(demand.Start)
+	steps, hasFootprint := t.Steps(demand.Start), demand.Footprint.Memory|demand.Footprint.Storage|demand.Footprint.Slots != 0
 	for index := range steps {
 		start, end := max(steps[index].Start, demand.Start), int64(Forever)
 		if index == 0 {
@@ -115,7 +116,8 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 		step := &steps[index]
 		power := demand.findPower(step)
 		// Before its first grant, a job that cannot run needs no footprint either.
-		if (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) && demand.Footprint.findShortfall(&step.Limit, &step.Reserved).IsFound() {
+		if hasFootprint && (power > 0 || len(profile) > 0 || demand.OccupiedFrom != 0) &&
+			demand.Footprint.findShortResource(&step.Limit, &step.Reserved) != NoResource {
 			if demand.OccupiedFrom != 0 {
 				break
 			}

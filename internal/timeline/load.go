@@ -84,7 +84,10 @@ type Shortfall struct {
 	Requested, Available int64
 }
 
-var noShortfall = Shortfall{Resource: NoResource}
+var (
+	noLoad      Load
+	noShortfall = Shortfall{Resource: NoResource}
+)
 
 // IsFound reports whether s names a resource.
 func (s Shortfall) IsFound() bool { return s.Resource != NoResource }
@@ -95,29 +98,42 @@ func (s Shortfall) GetDeficit() int64 { return s.Requested - s.Available }
 // FindShortfall returns the first resource of which l requests more than free.
 // A resource that l does not request is never short, even if free is negative.
 func (l Load) FindShortfall(free Load) Shortfall {
-	return l.findShortfall(&free, &Load{})
+	return l.findShortfall(&free, &noLoad)
 }
 
 // FitsIn reports whether l has no shortfall in free.
-func (l Load) FitsIn(free Load) bool { return !l.FindShortfall(free).IsFound() }
-
-// findShortfall is the only comparison of loads. It is unrolled and takes
-// pointers, because a fit calls it for each step of a timeline.
-func (l *Load) findShortfall(limit, reserved *Load) Shortfall {
-	switch {
-	case l.Power > limit.Power-reserved.Power && l.Power > 0:
-		return Shortfall{Power, l.Power, limit.Power - reserved.Power}
-	case l.Heat > limit.Heat-reserved.Heat && l.Heat > 0:
-		return Shortfall{Heat, l.Heat, limit.Heat - reserved.Heat}
-	case l.Memory > limit.Memory-reserved.Memory && l.Memory > 0:
-		return Shortfall{Memory, l.Memory, limit.Memory - reserved.Memory}
-	case l.Storage > limit.Storage-reserved.Storage && l.Storage > 0:
-		return Shortfall{Storage, l.Storage, limit.Storage - reserved.Storage}
-	case l.Slots > limit.Slots-reserved.Slots && l.Slots > 0:
-		return Shortfall{Slots, l.Slots, limit.Slots - reserved.Slots}
-	}
-	return noShortfall
+func (l Load) FitsIn(free Load) bool {
+	// Most loads that do not fit lack power, which this finds without a call.
+	return !isShort(l.Power, free.Power) && l.findShortResource(&free, &noLoad) == NoResource
 }
+
+func (l *Load) findShortfall(limit, reserved *Load) Shortfall {
+	resource := l.findShortResource(limit, reserved)
+	if resource == NoResource {
+		return noShortfall
+	}
+	return Shortfall{resource, l.Get(resource), limit.Get(resource) - reserved.Get(resource)}
+}
+
+// findShortResource is the comparison of loads. It is unrolled and takes
+// pointers, because a fit calls it for each step of a timeline.
+func (l *Load) findShortResource(limit, reserved *Load) Resource {
+	switch {
+	case isShort(l.Power, limit.Power-reserved.Power):
+		return Power
+	case isShort(l.Heat, limit.Heat-reserved.Heat):
+		return Heat
+	case isShort(l.Memory, limit.Memory-reserved.Memory):
+		return Memory
+	case isShort(l.Storage, limit.Storage-reserved.Storage):
+		return Storage
+	case isShort(l.Slots, limit.Slots-reserved.Slots):
+		return Slots
+	}
+	return NoResource
+}
+
+func isShort(requested, available int64) bool { return requested > max(0, available) }
 
 // exceedsDrawLimit reports whether l has more of a compressible resource than limit.
 func (l *Load) exceedsDrawLimit(limit *Load) bool {

@@ -205,28 +205,23 @@ func (t *Timeline) MinimumFree(start, end int64) Load {
 
 // FindShortfall returns the first shortfall of grant in the free load of its interval, and when that begins.
 func (t *Timeline) FindShortfall(grant Grant) (Shortfall, int64) {
-	return t.findShortfall(&grant, false)
+	step := t.findShortStep(grant.Start, grant.End, &grant.Load)
+	if step == nil {
+		return noShortfall, Forever
+	}
+	return grant.Load.findShortfall(&step.Limit, &step.Reserved), max(step.Start, grant.Start)
 }
 
 // FindConflict is FindShortfall for a grant that the timeline already contains.
 func (t *Timeline) FindConflict(grant Grant) (Shortfall, int64) {
-	return t.findShortfall(&grant, true)
-}
-
-func (t *Timeline) findShortfall(grant *Grant, isReserved bool) (Shortfall, int64) {
 	steps := t.Steps(grant.Start)
-	for index := range steps {
-		step := &steps[index]
-		if max(step.Start, grant.Start) >= grant.End {
-			break
-		}
-		reserved := &step.Reserved
-		if isReserved {
+	for index := 0; index < len(steps) && max(steps[index].Start, grant.Start) < grant.End; index++ {
+		// Only an overcommitted step can have a conflict, and most are not.
+		if step := &steps[index]; step.Reserved.findShortResource(&step.Limit, &noLoad) != NoResource {
 			others := step.Reserved.Minus(grant.Load)
-			reserved = &others
-		}
-		if shortfall := grant.Load.findShortfall(&step.Limit, reserved); shortfall.IsFound() {
-			return shortfall, max(step.Start, grant.Start)
+			if shortfall := grant.Load.findShortfall(&step.Limit, &others); shortfall.IsFound() {
+				return shortfall, max(step.Start, grant.Start)
+			}
 		}
 	}
 	return noShortfall, Forever
@@ -234,8 +229,18 @@ func (t *Timeline) findShortfall(grant *Grant, isReserved bool) (Shortfall, int6
 
 // CanReserve reports whether the load of grant is free throughout its interval.
 func (t *Timeline) CanReserve(grant Grant) bool {
-	shortfall, _ := t.findShortfall(&grant, false)
-	return !shortfall.IsFound()
+	return t.findShortStep(grant.Start, grant.End, &grant.Load) == nil
+}
+
+// findShortStep returns the first step of [start, end) in which load is not free, or nil.
+func (t *Timeline) findShortStep(start, end int64, load *Load) *Step {
+	steps := t.Steps(start)
+	for index := 0; index < len(steps) && max(steps[index].Start, start) < end; index++ {
+		if step := &steps[index]; load.findShortResource(&step.Limit, &step.Reserved) != NoResource {
+			return step
+		}
+	}
+	return nil
 }
 
 // findStep returns the index of the step that contains time, or 0 for an earlier time.
