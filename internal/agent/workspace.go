@@ -250,6 +250,7 @@ func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.C
 		// The tenant can download the last checkpoint of a program that has failed.
 		if operation.HasFailed && isCooperating && w.resumePoint != (checkpoint.Version{}) {
 			request.RepeatStateOf = new(w.resumePoint)
+			return request, w.resumeWork
 		}
 	case isCooperating && !cooperating.IsStateConsistent():
 		request.RepeatStateOf = new(w.resumePoint)
