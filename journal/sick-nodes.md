@@ -42,6 +42,10 @@ count and the slack. Whether the disk is really full is left to the probe.
 "The last registration wins" flaps. "The first disk wins" needs an operator for every replaced disk. So another disk waits for 3 s of silence, which
 a replacement now pays too. A copied disk cannot be told from a restart, but a replaced process that registers again proves the copy, so the record keeps four boot IDs.
 
+A duplicate that starts while the agent is silent is taken for a replacement, which voids the cell's copies. The simulation showed the true disk
+then return and delete the last copy of a result. A cell that changes disks now stays a replica of an object without any copy, and so looks for it first.
+That does not help if the other copies are destroyed after the ledger has given this one up.
+
 The simulator had the same rule for the sensor, with a worse effect: the displaced agent kept its lease but got no new readings. It now keeps the first process.
 
 ## A majority of wrong clocks

@@ -130,6 +130,7 @@ func (c *custodian) queueHolder(cell *ledger.Cell) {
 }
 
 func (c *custodian) observeTask(old, task *ledgerpb.Task) {
+	c.health.observeCheckpoint(old, task)
 	if task.GetMove() != nil || old.GetMove() != nil {
 		c.observeMove(old, task)
 	}

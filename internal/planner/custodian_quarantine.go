@@ -33,22 +33,31 @@ const minSeriesLength = 4
 type activity string
 
 const (
-	activityCopy activity = "copies"
-	activityJob  activity = "jobs"
+	activityReceive activity = "copies to the cell"
+	activitySend    activity = "copies from the cell"
+	activityJob     activity = "jobs on the cell"
 )
+
+// countRequiredWitnesses returns how many peers or tenants a series must involve, so that one cannot take a
+// healthy cell out of service. One faulty member of a chain makes its sender fail at every other member too.
+func (a activity) countRequiredWitnesses() int {
+	if a == activitySend {
+		return ledger.RequiredCopies
+	}
+	return 2
+}
 
 type seriesKey struct {
 	cell     string
 	activity activity
 }
 
-// failureSeries counts the consecutive failures of one activity. It needs two witnesses, so that
-// neither a faulty peer nor one tenant's programs can take a healthy cell out of service.
+// failureSeries counts the consecutive failures of one activity.
 type failureSeries struct {
-	count            int
-	firstAt, lastAt  int64
-	firstWitness     string
-	hasSecondWitness bool
+	count           int
+	firstAt, lastAt int64
+	// witnesses holds at most as many as the activity requires.
+	witnesses []string
 }
 
 // cellHealth follows the cells that send heartbeats but may not work.
@@ -76,8 +85,16 @@ func (h *cellHealth) observeCopies(old, object *ledgerpb.Object) {
 	isNewVersion := ledger.CompareVersions(old.GetContent(), object.GetContent()) != 0
 	for _, replica := range object.GetReplicas() {
 		if replica.Verified && (isNewVersion || !ledger.FindReplica(old, replica.Cell).GetVerified()) {
-			h.recordSuccess(replica.Cell, activityCopy)
+			h.recordSuccess(replica.Cell, activityReceive)
 		}
+	}
+}
+
+// observeCheckpoint ends the series of the cell whose copies have led to a new checkpoint. Either record may be nil.
+func (h *cellHealth) observeCheckpoint(old, task *ledgerpb.Task) {
+	if len(h.series) > 0 && old != nil && ledger.HasData(task.GetCheckpoint().GetContent()) &&
+		ledger.CompareVersions(old.Checkpoint.GetContent(), task.Checkpoint.Content) != 0 {
+		h.recordSuccess(old.Cell, activitySend)
 	}
 }
 
@@ -86,7 +103,7 @@ func (h *cellHealth) recordSuccess(cellName string, succeeded activity) {
 }
 
 // recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
-// witness is the peer that could not copy to it, or the tenant whose job it interrupted.
+// witness is the peer of the failed copy, or the tenant whose job it interrupted.
 func (c *custodian) recordFailure(now int64, cellName string, failed activity, witness string) {
 	key, cell := seriesKey{cellName, failed}, c.state.Cell(cellName)
 	if cell == nil || !ledger.IsSchedulable(cell.Record) {
@@ -94,17 +111,20 @@ func (c *custodian) recordFailure(now int64, cellName string, failed activity, w
 	}
 	series := c.health.series[key]
 	if series.count == 0 || now-series.lastAt > maxSeriesGap {
-		series = failureSeries{firstAt: now, firstWitness: witness}
+		series = failureSeries{firstAt: now}
 	}
 	series.count++
-	series.lastAt, series.hasSecondWitness = now, series.hasSecondWitness || witness != series.firstWitness
+	series.lastAt = now
+	if len(series.witnesses) < failed.countRequiredWitnesses() && !slices.Contains(series.witnesses, witness) {
+		series.witnesses = append(series.witnesses, witness)
+	}
 	c.health.series[key] = series
-	if series.count < minSeriesLength || !series.hasSecondWitness || now-series.firstAt < minSeriesDuration ||
+	if series.count < minSeriesLength || len(series.witnesses) < failed.countRequiredWitnesses() || now-series.firstAt < minSeriesDuration ||
 		!c.isMinority(c.health.quarantinedCells.Len()+1) {
 		return
 	}
 	delete(c.health.series, key)
-	reason := fmt.Sprintf("%d consecutive %s failed on the cell", series.count, failed)
+	reason := fmt.Sprintf("%d consecutive %s failed", series.count, failed)
 	c.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: reason, StartedAt: now, ExpiresAt: now + probationDelay})
 }
 
@@ -114,6 +134,9 @@ func (c *custodian) recordJobOutcome(now int64, task *ledgerpb.Task, exit *ledge
 		c.recordFailure(now, task.Cell, activityJob, task.Tenant)
 	} else if len(c.health.series) > 0 && ledger.NeedsObject(task.Spec) {
 		c.health.recordSuccess(task.Cell, activityJob)
+		if c.state.Task(task.Id) == nil && exit.Result != nil {
+			c.health.recordSuccess(task.Cell, activitySend)
+		}
 	}
 }
 
@@ -124,7 +147,10 @@ func (c *custodian) recordCopyFailure(now int64, reporter, failedCell string, ta
 	case cell == nil || failedCell == "" || failedCell == reporter:
 		// A cell judges its own disk by probes.
 	case !ledger.IsQuarantined(cell.Record):
-		c.recordFailure(now, failedCell, activityCopy, reporter)
+		c.recordFailure(now, failedCell, activityReceive, reporter)
+		if failed := c.state.Cell(failedCell); failed != nil && ledger.IsSchedulable(failed.Record) {
+			c.recordFailure(now, reporter, activitySend, failedCell)
+		}
 	case !ledger.HasDiskFault(cell.Record) && ledger.IsStarted(task) && task.Cell == reporter:
 		c.abandonBlockedJob(now, task, cell.Record.Quarantine)
 	}

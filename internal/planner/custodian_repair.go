@@ -160,8 +160,13 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 	if ledger.IsStarted(task) {
 		ownCell = task.Cell
 	}
+	isLost := ledger.HasData(object.Content) && !slices.ContainsFunc(object.Replicas, c.state.HasCopy)
 	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
 		cell := c.state.Cell(replica.Cell)
+		if isLost && !c.state.IsCurrent(replica) {
+			// The cell's other disk may be an earlier one that has returned with the last copy, so it must look before it deletes.
+			c.designate(object, cell.Record)
+		}
 		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}

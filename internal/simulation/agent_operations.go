@@ -234,7 +234,7 @@ func (a *agent) receivePush(source *agent, id uint64, version storedVersion, dur
 	}
 	a.scheduleAfterStall(duration, a.cell.isDiskStalled, func() {
 		defer a.core.EndPush(id)
-		if a.cell.disk.isFull || a.cell.dropsPushes || source.findReachableAgent(a.cell.name) == nil {
+		if a.cell.disk.isFull || a.cell.dropsPushes || source.cell.corruptsPushes || source.findReachableAgent(a.cell.name) == nil {
 			a.core.SuspectDisk()
 			return
 		}

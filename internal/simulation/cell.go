@@ -35,7 +35,7 @@ type cell struct {
 	limitChangedAt time.Duration
 	isDegraded     bool
 	// These faults leave the heartbeats and the disk intact.
-	cannotStartJobs, dropsPushes bool
+	cannotStartJobs, dropsPushes, corruptsPushes bool
 	// The cell's link carries one version at a time, until linkBusyUntil.
 	linkBusyUntil time.Duration
 	bytesSent     int64
@@ -129,6 +129,7 @@ func (w *fleetWorkload) listCellFaults() []fault {
 		{name: "cell low on space", inject: onCell((*cell).injectLowSpace), isOnCells: true},
 		{name: "failing starts", inject: onCell((*cell).injectFailingStarts), isOnCells: true},
 		{name: "failing pushes", inject: onCell((*cell).injectFailingPushes), isOnCells: true},
+		{name: "corrupt pushes", inject: onCell((*cell).injectCorruptPushes), isOnCells: true},
 		{name: "duplicate agent", inject: onCell((*cell).injectDuplicateAgent), isOnCells: true},
 		{name: "all clocks step", inject: w.stepAllClocks},
 		{name: "corrupt chunk", inject: onCell((*cell).injectCorruption), isOnCells: true},

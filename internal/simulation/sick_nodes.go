@@ -49,6 +49,7 @@ func setUntilRepair(flag *bool) func() {
 func (c *cell) injectLowSpace(time.Duration) func()      { return setUntilRepair(&c.disk.isLowOnSpace) }
 func (c *cell) injectFailingStarts(time.Duration) func() { return setUntilRepair(&c.cannotStartJobs) }
 func (c *cell) injectFailingPushes(time.Duration) func() { return setUntilRepair(&c.dropsPushes) }
+func (c *cell) injectCorruptPushes(time.Duration) func() { return setUntilRepair(&c.corruptsPushes) }
 
 // injectDuplicateAgent starts a second process with the cell's credentials, on an empty disk or a copied one.
 func (c *cell) injectDuplicateAgent(time.Duration) func() {

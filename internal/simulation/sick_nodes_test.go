@@ -116,7 +116,9 @@ func TestStallOfAllDisksFencesNoJob(t *testing.T) {
 }
 
 func TestFailuresThatOthersSeeQuarantineCell(t *testing.T) {
-	for name, inject := range map[string]func(*cell, time.Duration) func(){"pushes": (*cell).injectFailingPushes, "starts": (*cell).injectFailingStarts} {
+	for name, inject := range map[string]func(*cell, time.Duration) func(){
+		"pushes": (*cell).injectFailingPushes, "starts": (*cell).injectFailingStarts, "sends": (*cell).injectCorruptPushes,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runFleetScript(t, func(f scriptedFleet) {
 				repair := inject(f.victim, 0)
@@ -161,6 +163,30 @@ func TestDuplicateAgentIsRefusedAndNamed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReturningDiskRestoresLastCopy(t *testing.T) {
+	runFleetScript(t, func(f scriptedFleet) {
+		requests := f.submitJobs(1, time.Second, time.Hour)
+		f.waitForSuccess(5*time.Second, requests)
+		id := f.shard.findTask(requests[0].key.RequestId).Id
+		for _, cell := range f.fleet.cells {
+			if cell.crash(); cell != f.victim {
+				cell.replaceDisk()
+				cell.start()
+			}
+		}
+		f.runFor(5 * time.Second) // until the ledger knows that the victim has the only copy
+		stop := f.victim.startDuplicateAgent(f.victim.disk.id + 1)
+		f.waitUntil(10*time.Second, "the duplicate has the cell", func() bool { return f.getVictimRecord().Incarnation == 2 })
+		f.runFor(3 * time.Second)
+		stop()
+		f.victim.start()
+		f.waitUntil(20*time.Second, "the result has its copies again", func() bool {
+			replicas := f.shard.objects[id].Replicas
+			return len(replicas) == ledger.RequiredCopies && !slices.ContainsFunc(replicas, func(replica *ledgerpb.Replica) bool { return !replica.Verified })
+		})
+	})
 }
 
 func TestReplacedDiskRejoinsWithoutAlarm(t *testing.T) {
