@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/workers"
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
 )
 
 const (

@@ -21,7 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/slot"
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 )
 
 // fakeServer answers with the functions that a test sets.

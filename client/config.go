@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kobalt-orbital/umbra/internal/textfile"
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 )
 
 // maxConfigBytes leaves room for the tokens of 300,000 tenants.

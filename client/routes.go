@@ -8,7 +8,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/slot"
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 )
 
 const (

@@ -14,7 +14,7 @@ Nothing bounded the responses that a client had not read, and a list of named ta
 | Charge a response until its buffer returns to the pool, and refuse past a budget | Chosen. A connection is closed only when its own tenant needs the memory. |
 
 With 200 unread calls over tasks with 32 KiB of labels, the server's peak memory grew by 0 MiB for named lists, 308 MiB for pages and 25 MiB for watches,
-in one run each. The charge costs 1.6 µs a response (`go test ./internal/gateway -bench EncodeResponse`: 0.84 µs without, 2.45 µs with), and a stream pays it once a batch.
+in one run each. The charge costs 1.6 µs a response (`go test ./internal/server/gateway -bench EncodeResponse`: 0.84 µs without, 2.45 µs with), and a stream pays it once a batch.
 
 ## Idle connections
 

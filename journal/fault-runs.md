@@ -138,7 +138,7 @@ review asked for that, and for the default form to check that the degradation, n
 | All nine, two at a time | 9 min 34 s | Two tests failed. The SQLite example's job ended before its last disturbance, and now waits for it. The runner took a server's exit over its full disk for its own error. |
 | `5c11445` | 8 min 52 s, 13 CPU-minutes | Passed |
 
-Two runs at a time keep `internal/runner` at 279 s with nine runs, against 253 s with five. A run takes about two thirds of a core, half of it in the three servers.
+Two runs at a time keep `internal/harness/runner` at 279 s with nine runs, against 253 s with five. A run takes about two thirds of a core, half of it in the three servers.
 
 ## Agents at a low priority
 

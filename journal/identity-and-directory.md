@@ -14,7 +14,7 @@ Every server must authenticate and route every request by itself, at 100,000 a s
 | Ed25519 JWT with a cache | Chosen. Only revocations are copied to every server. |
 
 A signature check takes 79 µs, about as much as a whole unary gRPC call. A cache hit takes 37 ns
-(`go test ./internal/auth -bench .`). Expiry and revocation are checked after the cache, and again for
+(`go test ./internal/cluster/auth -bench .`). Expiry and revocation are checked after the cache, and again for
 each message of a stream.
 
 ## Certificates

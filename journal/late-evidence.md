@@ -17,7 +17,7 @@ With the simulator stopped for 7 s across the end of a benchmark of 589 tasks, 0
 ## Real programs
 
 Synthetic jobs keep consistent state at every instant, so no fault run could see a job that resumed from half-written files. The programs in
-`internal/runner/testdata/programs` are inconsistent for nearly all of each step. The same run on the binary of 0.1.0 gave 9 wrong outputs among 36 tasks.
+`internal/harness/runner/testdata/programs` are inconsistent for nearly all of each step. The same run on the binary of 0.1.0 gave 9 wrong outputs among 36 tasks.
 
 The first version counted a resume whenever an instance started from a checkpoint. A job that restarts from an empty directory does that too, because
 its logs are checkpointed. Each program now prints its first step, and the test requires one above 0.

@@ -48,6 +48,6 @@ From the leader's CPU profile under `umbra bench --platforms 60`, on a shared an
 | Streamed, 15,000/s | 0.33 s of 13.95 s (2.4%) | The shard, garbage collection, Pebble |
 
 Validating a spec and converting its task takes 2.0 µs and 14 allocations
-(`go test ./internal/convert -bench .`), which is 0.2 of a core at 100,000 decisions a second. We had
+(`go test ./internal/server/convert -bench .`), which is 0.2 of a core at 100,000 decisions a second. We had
 planned to merge those allocations, and left them alone. Validation is written by hand because it is
 also the conversion to integer units, and must name the field.

@@ -224,7 +224,7 @@ The code's authors fixed all but the last, which the auditor fixed. "Rerun" mean
 | 10 | A request ID was both `not_found` and `already_exists`. | A pointer had committed, and its task had not. | The owner decides the conflict. Pointers also outlive their deadline by 7 more days. | Rerun; now a check |
 | 11 | Jobs inherited the descriptors that their agent had inherited. | No `close_range` | Added | Rerun |
 | 12 | Outputs could commit ahead of the state if their caller died during the call. | They were staged before the capture. | The job is held during the call. | Found by reading; a script with an abandoned call passes on the fix |
-| 13 | Credentials, revocations and a disk's identity could vanish in a power loss. | renameio syncs the file but not its directory. The chunk store's ancestors were not synced either. | `internal/durable` | Found by reading. The test machines' file system saves renames with any sync, so they cannot show it. |
+| 13 | Credentials, revocations and a disk's identity could vanish in a power loss. | renameio syncs the file but not its directory. The chunk store's ancestors were not synced either. | `internal/base/durable` | Found by reading. The test machines' file system saves renames with any sync, so they cannot show it. |
 | 14 | A full disk made a server log 14,000 errors in 70 s. | Pebble retries a flush at once. | A delay | Rerun: 156 lines in a shorter run |
 | 15 | Symlinks lost their modification time. | Not restored | Restored | Rerun |
 | 16 | An agent panicked when it woke from a pause that had outlasted its fencing. Any failed or cancelled start of an exec job did that. | The driver returned a nil pointer inside a non-nil interface, and the agent stopped it. | edc5874. Its message also names an invalid `UMBRA_CHECKPOINTS`, but the API refuses that earlier. | A test that fails without the fix, and the same seed again |

@@ -44,7 +44,7 @@ a core in two 10 s samples on a busy machine.
 ## The backplane
 
 Limiting in the agents would have let the system under test meter itself, so transfers pass through a proxy.
-`go test -bench Proxy ./internal/backplane`, three runs on a busy 32-core machine, in MB/s:
+`go test -bench Proxy ./internal/simulator/backplane`, three runs on a busy 32-core machine, in MB/s:
 
 | Cap | One stream | Four streams |
 | --- | --- | --- |

@@ -10,7 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/kobalt-orbital/umbra/internal/load"
+	"github.com/kobalt-orbital/umbra/internal/harness/bench/load"
 )
 
 const (

@@ -19,7 +19,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/load"
+	"github.com/kobalt-orbital/umbra/internal/harness/bench/load"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/auth"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 

@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/internal/agent"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/sandbox"
 )
 
 type agentFlags struct {

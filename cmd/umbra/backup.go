@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/backup"
-	"github.com/kobalt-orbital/umbra/internal/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/server"
+	"github.com/kobalt-orbital/umbra/internal/server/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/bench"
-	"github.com/kobalt-orbital/umbra/internal/devcluster"
-	"github.com/kobalt-orbital/umbra/internal/load"
+	"github.com/kobalt-orbital/umbra/internal/harness/bench"
+	"github.com/kobalt-orbital/umbra/internal/harness/bench/load"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/units"
-	"github.com/kobalt-orbital/umbra/internal/wait"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 func newCellCommand() *cobra.Command {

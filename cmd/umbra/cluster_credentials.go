@@ -8,13 +8,13 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/auth"
-	"github.com/kobalt-orbital/umbra/internal/directory"
-	"github.com/kobalt-orbital/umbra/internal/durable"
-	"github.com/kobalt-orbital/umbra/internal/enroll"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
-	"github.com/kobalt-orbital/umbra/internal/textfile"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 // maxTokenFileBytes is above the join token of an agent with the most cells.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 func newAdmissionCommand(name, summary string, isPaused bool) *cobra.Command {

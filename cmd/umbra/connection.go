@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 )
 
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/demo"
+	"github.com/kobalt-orbital/umbra/internal/harness/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 // parsedValue is a flag value with its own syntax.

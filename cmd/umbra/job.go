@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 )
 
 func newJobCommand() *cobra.Command {

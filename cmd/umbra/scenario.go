@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
-	"github.com/kobalt-orbital/umbra/internal/units"
 )
 
 func newScenarioCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/evaluator"
+	"github.com/kobalt-orbital/umbra/internal/harness/evaluator"
 )
 
 func newScenarioEvaluateCommand() *cobra.Command {

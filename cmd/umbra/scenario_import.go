@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
-	"github.com/kobalt-orbital/umbra/internal/textfile"
 )
 
 func newScenarioImportCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/devcluster"
-	"github.com/kobalt-orbital/umbra/internal/report"
-	"github.com/kobalt-orbital/umbra/internal/runner"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/report"
+	"github.com/kobalt-orbital/umbra/internal/harness/runner"
 )
 
 func newScenarioRunCommand() *cobra.Command {

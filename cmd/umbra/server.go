@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/heap"
 	"github.com/kobalt-orbital/umbra/internal/server"
+	"github.com/kobalt-orbital/umbra/internal/server/gctune"
 )
 
 // heapSampleBytes spaces the samples of the heap profile. The default costs a busy shard's loop 2%.
@@ -36,7 +36,7 @@ JSON lines on standard error.`,
 			}
 			defer config.Injector.Close()
 			runtime.MemProfileRate = heapSampleBytes
-			go heap.Tune(command.Context())
+			go gctune.Tune(command.Context())
 			running, err := server.Start(config)
 			if err != nil {
 				return err

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/taskfile"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 )
 
 // filterFlags selects tasks.

@@ -13,7 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 // formatTimeFrom returns a time followed by its distance from now, or "" for an unset one.

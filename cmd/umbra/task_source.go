@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/taskfile"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 )
 
 const taskSourceHelp = `A task comes from flags, or from YAML or JSON files whose keys are the flags' names. A file

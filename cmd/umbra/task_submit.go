@@ -15,7 +15,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/taskfile"
+	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 )
 
 func newTaskSubmitCommand() *cobra.Command {

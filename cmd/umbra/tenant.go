@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/fieldmaskpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 func newTenantCommand() *cobra.Command {

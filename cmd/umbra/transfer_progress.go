@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/units"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 const (

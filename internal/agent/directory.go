@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 // minFreeBytes is what a job needs beside its state, for its logs and outputs.

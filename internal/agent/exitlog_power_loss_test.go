@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/durable/powerloss"
+	"github.com/kobalt-orbital/umbra/internal/base/durable/powerloss"
 )
 
 func TestPowerLossAtEverySyncKeepsFlushedExits(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/hardware"
-	"github.com/kobalt-orbital/umbra/internal/wait"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // sensorLossDelay is the milliseconds without a lease after which a cell asks for its jobs to be moved.

@@ -15,10 +15,10 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (

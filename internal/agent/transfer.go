@@ -11,9 +11,9 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
-	"github.com/kobalt-orbital/umbra/internal/backplane"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
-	"github.com/kobalt-orbital/umbra/internal/wait"
+	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/kobalt-orbital/umbra/internal/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 // CaptureRequest describes a version to create from local directories.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"sort"
 
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
-	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kobalt-orbital/umbra/internal/durable/powerloss"
+	"github.com/kobalt-orbital/umbra/internal/base/durable/powerloss"
 )
 
 // storePath has ancestors that the store must create, and make durable.

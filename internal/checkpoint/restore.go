@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
-	"github.com/kobalt-orbital/umbra/internal/filetree"
 )
 
 // Restore replaces the content of directory with one tree of a version. See

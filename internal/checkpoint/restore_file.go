@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 // restoredSegment is up to segmentSize bytes of a file. The one at start 0 also creates and resizes the file.

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/kobalt-orbital/umbra/internal/filetree"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
 )
 
 // fingerprint changes whenever a file is written, subject to the conditions

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/kobalt-orbital/umbra/internal/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 const versionSuffix = ".version"

@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const defaultStallTimeout = 10 * time.Second

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/kobalt-orbital/umbra/internal/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 

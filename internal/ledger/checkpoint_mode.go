@@ -2,7 +2,7 @@ package ledger
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 

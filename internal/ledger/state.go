@@ -17,10 +17,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/kobalt-orbital/umbra/internal/arena"
-	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // State is the live records of a shard. It is not safe for concurrent use.

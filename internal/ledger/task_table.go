@@ -3,8 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/kobalt-orbital/umbra/internal/arena"
-	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 

@@ -11,10 +11,10 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/kobalt-orbital/umbra/internal/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/orbit"
+	"github.com/kobalt-orbital/umbra/internal/scenario/orbit"
 )
 
 // The power model. Durations are in model time.

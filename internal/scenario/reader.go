@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kobalt-orbital/umbra/internal/textfile"
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 )
 
 // maxLineBytes admits a limit event that names each of MaxCellCount cells.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/kobalt-orbital/umbra/internal/textfile"
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 )
 
 // The power that an imported job draws for each resource that it requests.

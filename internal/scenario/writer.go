@@ -11,7 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/kobalt-orbital/umbra/internal/textfile"
+	"github.com/kobalt-orbital/umbra/internal/base/textfile"
 )
 
 // Scenario is a fleet and a stream of events, sorted by time, that ends with an *End.

@@ -16,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/backup"
-	"github.com/kobalt-orbital/umbra/internal/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/backup"
+	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 // recordAttempt runs call with an operator's client, and returns a function that delivers its first attempt again.

@@ -1,4 +1,4 @@
 package server
 
 // The import replaces gRPC's protobuf codec with a faster one.
-import _ "github.com/kobalt-orbital/umbra/internal/codec"
+import _ "github.com/kobalt-orbital/umbra/internal/server/codec"

@@ -22,7 +22,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 var extremeRoundCount = flag.Int("extremes.rounds", 600, "number of requests of TestExtremeRequestsGetAnAnswer")

@@ -17,13 +17,13 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/auth"
-	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
-	"github.com/kobalt-orbital/umbra/internal/enroll"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
-	"github.com/kobalt-orbital/umbra/internal/wait"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 const testTenant = "korin-survey"

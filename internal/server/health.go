@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const healthPollInterval = 250 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 func TestHealthWatchReportsTheLossAndReturnOfAQuorum(t *testing.T) {

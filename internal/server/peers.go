@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-orbital/umbra/internal/enroll"
-	"github.com/kobalt-orbital/umbra/internal/gateway"
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 

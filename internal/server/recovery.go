@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/shard"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 // RecoverShard makes a stopped server's replica the only voter of a shard that

@@ -11,10 +11,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/directory"
-	"github.com/kobalt-orbital/umbra/internal/directory/directorypb"
-	"github.com/kobalt-orbital/umbra/internal/durable"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
 

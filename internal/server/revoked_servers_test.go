@@ -16,8 +16,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 func TestClientsSendNoTokenToARevokedServer(t *testing.T) {

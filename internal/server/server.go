@@ -25,18 +25,18 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/auth"
-	"github.com/kobalt-orbital/umbra/internal/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/directory"
-	"github.com/kobalt-orbital/umbra/internal/durable"
-	"github.com/kobalt-orbital/umbra/internal/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/gateway"
-	"github.com/kobalt-orbital/umbra/internal/pki"
-	"github.com/kobalt-orbital/umbra/internal/router"
+	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/server/gateway"
+	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
-	"github.com/kobalt-orbital/umbra/internal/wait"
 )
 
 const (

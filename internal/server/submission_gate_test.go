@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"github.com/kobalt-orbital/umbra/internal/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 )
 
 func TestGateHoldsBackOnlyTheTenantThatFloods(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/provision"
+	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 // refusingStream delivers one empty batch, and refuses its response as the interceptor does after a revocation.

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/gateway"
-	"github.com/kobalt-orbital/umbra/internal/workers"
+	"github.com/kobalt-orbital/umbra/internal/base/workers"
+	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 )
 
 // One tenant may use only part of a server, so that its flood leaves room for the others.

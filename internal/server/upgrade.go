@@ -3,7 +3,7 @@ package server
 import (
 	"context"
 
-	"github.com/kobalt-orbital/umbra/internal/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 )
 

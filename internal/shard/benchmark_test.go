@@ -14,9 +14,9 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/heap"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/gctune"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
@@ -63,7 +63,7 @@ func runOnAnotherThread(run func()) time.Duration {
 // virtual time, 4,000 cells get 100 tasks a millisecond, each of which runs for
 // about 2 s and reports its exit. Pinned tasks overload the hottest platforms.
 func BenchmarkCore(b *testing.B) {
-	go heap.Tune(b.Context())
+	go gctune.Tune(b.Context())
 	for _, pinnedPercent := range []int{0, 10} {
 		b.Run(fmt.Sprintf("pinned=%d%%", pinnedPercent), func(b *testing.B) { benchmarkCore(b, pinnedPercent) })
 	}
@@ -140,7 +140,7 @@ func makeExit(task *ledgerpb.Task, now int64) *agentpb.NumberedReport {
 // wait, and the memory that they take.
 func BenchmarkRestart(b *testing.B) {
 	const taskCount, tasksPerCall = 1_000_000, 1000
-	go heap.Tune(b.Context())
+	go gctune.Tune(b.Context())
 	f := newFollower(b)
 	f.CloseSession(f.leadCells(4000).session)
 	for callIndex := range taskCount / tasksPerCall {

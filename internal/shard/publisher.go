@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/arena"
-	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/arena"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // Durations in milliseconds.

@@ -3,10 +3,10 @@ package shard
 import (
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // commandClass is a command's precedence. Each Step serves the classes in this

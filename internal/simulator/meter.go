@@ -6,8 +6,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/hardware"
-	"github.com/kobalt-orbital/umbra/internal/backplane"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
 
 const (

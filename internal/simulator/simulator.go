@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/backplane"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
 
 const (

@@ -1,9 +1,9 @@
 package store
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/slot"
 )
 
 // FindRequests returns the live tasks, finished tasks and pointers that have one of keys.

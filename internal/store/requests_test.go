@@ -5,8 +5,8 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/slot"
 )
 
 func TestSlotListingHasOnlyTheNewestRecordOfEachSelectedRequest(t *testing.T) {

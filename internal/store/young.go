@@ -6,9 +6,9 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
 )
 
 // Once the oldest young task is maxYoungAge milliseconds old, or maxYoungBytes

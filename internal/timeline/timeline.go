@@ -8,7 +8,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/kobalt-orbital/umbra/internal/prefetch"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 )
 
 // Forever is the end of the last step.

@@ -13,7 +13,7 @@ import (
 	"math"
 	"net"
 
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
 const protocolVersion = 1

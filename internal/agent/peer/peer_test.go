@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
-	"github.com/kobalt-orbital/umbra/internal/pki"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
 func mustSucceed(t *testing.T, err error) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"github.com/kobalt-orbital/umbra/internal/simulation/world"
+	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
 )
 
 const testSegmentBytes = 200

@@ -19,10 +19,10 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
-	"github.com/kobalt-orbital/umbra/internal/devcluster"
-	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
-	"github.com/kobalt-orbital/umbra/internal/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 // TestJobsOnCluster runs its cases one after another, because some disturb a cell.

@@ -14,8 +14,8 @@ import (
 	"strconv"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
-	"github.com/kobalt-orbital/umbra/internal/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/joblog"
-	"github.com/kobalt-orbital/umbra/internal/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 )
 
 // This file applies only to the tasks that 0.1.0 accepted without a declared

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/kobalt-orbital/umbra/internal/joblog"
+	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 )
 
 // logPipe copies one of the job's streams to its log files.

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 func (t jobTest) runCommand(arguments ...string) string {

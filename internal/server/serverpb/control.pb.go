@@ -10,7 +10,7 @@ package serverpb
 
 import (
 	v1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	directorypb "github.com/kobalt-orbital/umbra/internal/directory/directorypb"
+	directorypb "github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	ledgerpb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -507,7 +507,7 @@ var File_server_serverpb_control_proto protoreflect.FileDescriptor
 
 const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a%directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
+	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
 	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xd3\x01\n" +
 	"\x11GetStatusResponse\x12.\n" +

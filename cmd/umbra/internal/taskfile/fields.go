@@ -1,0 +1,202 @@
+package taskfile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/units"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+)
+
+// Kind is the shape of a field's value.
+type Kind int
+
+const (
+	Scalar Kind = iota
+	Boolean
+	// List values replace the field's earlier ones.
+	List
+	// Map values have the form KEY=VALUE, and are merged with the field's earlier ones.
+	Map
+)
+
+// Field is a property of a task, which a file and a command-line flag spell alike.
+type Field struct {
+	Name string
+	// Aliases include the field's name in the API.
+	Aliases []string
+	Kind    Kind
+	// Usage has the name of the value in back quotes, as package flag expects.
+	Usage string
+	set   func(task *Task, values []string) error
+}
+
+// Fields returns the fields of a task.
+func Fields() []Field {
+	return []Field{
+		{"id", []string{"request-id", "name"}, Scalar, "request `ID`; the same ID and spec again return the same task (default: random)",
+			func(t *Task, values []string) error { t.RequestID = values[0]; return nil }},
+		{"power", []string{"power-watts"}, Scalar, "`power` that the job draws, such as 120W",
+			newSetter(units.ParseWatts, func(t *Task, watts float64) { t.Spec.PowerWatts = watts })},
+		{"min-power", []string{"min-power-watts"}, Scalar, "lowest `power` at which the job may run, proportionally slower",
+			newSetter(units.ParseWatts, func(t *Task, watts float64) { t.Spec.MinPowerWatts = watts })},
+		{"heat", []string{"heat-watts"}, Scalar, "heat `power` at full draw (default: the draw)",
+			newSetter(units.ParseWatts, func(t *Task, watts float64) { t.Spec.HeatWatts = &watts })},
+		{"duration", nil, Scalar, "`duration` at full draw, such as 90m",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.Duration = duration })},
+		{"max-duration", nil, Scalar, "`duration` after which the job fails; without it, an overrun continues on spare capacity",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.MaxDuration = duration })},
+		{"deadline", nil, Scalar, "`time` by which the job must finish: 6h from now, or 2027-01-07T18:00:00Z",
+			func(t *Task, values []string) error {
+				return t.setTime(&t.Spec.Deadline, &t.isDeadlineRelative, values[0])
+			}},
+		{"earliest-start", nil, Scalar, "`time` before which the job does not start",
+			func(t *Task, values []string) error {
+				return t.setTime(&t.Spec.EarliestStart, &t.isStartRelative, values[0])
+			}},
+		{"priority", nil, Scalar, "`class`: critical, standard or batch (default: standard)",
+			newSetter(parsePriority, func(t *Task, priority umbrav1.Priority) { t.Spec.Priority = priority })},
+		{"state", []string{"state-bytes"}, Scalar, "largest `size` of the job's state directory, such as 20GB",
+			newSetter(units.ParseBytes, func(t *Task, byteCount int64) { t.Spec.StateBytes = byteCount })},
+		{"memory", []string{"memory-bytes"}, Scalar, "largest `size` of the job's memory",
+			newSetter(units.ParseBytes, func(t *Task, byteCount int64) { t.Spec.MemoryBytes = byteCount })},
+		{"checkpoint-interval", nil, Scalar, "`duration` between checkpoints (default: chosen by the scheduler)",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.CheckpointInterval = duration })},
+		{"checkpoints", []string{"checkpoint-mode"}, Scalar, "`mode` of resuming: explicit, from the job's own calls or its start, or automatic, from its files at any instant (default: explicit)",
+			newSetter(parseCheckpointMode, func(t *Task, mode umbrav1.CheckpointMode) { t.Spec.CheckpointMode = mode })},
+		{"stop-signal", nil, Scalar, "`signal`, such as TERM, that the job gets before a planned move or preemption (default: none)",
+			func(t *Task, values []string) error { t.Spec.StopSignal = strings.TrimSpace(values[0]); return nil }},
+		{"stop-grace-period", nil, Scalar, "`duration` after the stop signal in which the job can save and call (default: 10s)",
+			newSetter(parseDuration, func(t *Task, duration *durationpb.Duration) { t.Spec.StopGracePeriod = duration })},
+		{"max-attempts", nil, Scalar, "`number` of non-zero exits after which the task fails (default: 1)",
+			newSetter(parseCount, func(t *Task, count int32) { t.Spec.MaxAttempts = count })},
+		{"forbid-suspension", nil, Boolean, "never suspend the job",
+			newSetter(parseBoolean, func(t *Task, isSet bool) { t.Spec.ForbidSuspension = isSet })},
+		{"platform", []string{"platforms"}, List, "run only on the platforms with these `names`",
+			func(t *Task, values []string) error { t.Spec.Platforms = splitNames(values); return nil }},
+		{"cell", []string{"cells"}, List, "prefer to start on the cells with these `names`",
+			func(t *Task, values []string) error { t.Spec.Cells = splitNames(values); return nil }},
+		{"label", []string{"labels"}, Map, "label, as `KEY=VALUE`",
+			func(t *Task, values []string) error { return MergePairs(&t.Spec.Labels, values) }},
+		{"input", []string{"inputs"}, List, "uploaded artifact to mount, as `ARTIFACT` or ARTIFACT=PATH", setInputs},
+		{"output", []string{"outputs", "output-path", "output-paths"}, List, "`path` in the state directory that commits with the job's success",
+			func(t *Task, values []string) error { t.Spec.OutputPaths = values; return nil }},
+		{"env", nil, Map, "environment variable, as `KEY=VALUE`",
+			func(t *Task, values []string) error { return MergePairs(&t.exec.Env, values) }},
+		{"synthetic", nil, Boolean, "run the built-in test job in place of a command",
+			newSetter(parseBoolean, func(t *Task, isSet bool) { t.isSynthetic = isSet })},
+		{"dirty-fraction", nil, Scalar, "`share` of its state that a synthetic job rewrites in a checkpoint interval",
+			newSetter(units.ParseFraction, func(t *Task, fraction float64) { t.synthetic.DirtyFraction = &fraction })},
+	}
+}
+
+func newSetter[Value any](parse func(string) (Value, error), assign func(*Task, Value)) func(*Task, []string) error {
+	return func(task *Task, values []string) error {
+		value, err := parse(values[0])
+		if err == nil {
+			assign(task, value)
+		}
+		return err
+	}
+}
+
+func (t *Task) setTime(target **timestamppb.Timestamp, isRelative *bool, text string) error {
+	parsed, err := units.ParseTime(text, t.now)
+	if err != nil {
+		return err
+	}
+	parsedLater, _ := units.ParseTime(text, t.now.Add(time.Second))
+	*target, *isRelative = timestamppb.New(parsed), !parsedLater.Equal(parsed)
+	return nil
+}
+
+func setInputs(task *Task, values []string) error {
+	task.Spec.Inputs = nil
+	for _, value := range values {
+		task.Spec.Inputs = append(task.Spec.Inputs, parseInput(value))
+	}
+	return nil
+}
+
+func parseInput(text string) *umbrav1.Input {
+	artifact, path, _ := strings.Cut(text, "=")
+	return &umbrav1.Input{Artifact: artifact, Path: path}
+}
+
+// MergePairs adds pairs of the form KEY=VALUE to the map at target, which it creates if needed.
+func MergePairs(target *map[string]string, pairs []string) error {
+	for _, pair := range pairs {
+		key, value, ok := strings.Cut(pair, "=")
+		if !ok || key == "" {
+			return fmt.Errorf("%q does not have the form KEY=VALUE", pair)
+		}
+		if *target == nil {
+			*target = map[string]string{}
+		}
+		(*target)[key] = value
+	}
+	return nil
+}
+
+func splitNames(values []string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.Join(values, ","), ",", " "))
+}
+
+func parseDuration(text string) (*durationpb.Duration, error) {
+	duration, err := units.ParseDuration(text)
+	return durationpb.New(duration), err
+}
+
+func parsePriority(text string) (umbrav1.Priority, error) {
+	name := "PRIORITY_" + strings.TrimPrefix(strings.ToUpper(strings.TrimSpace(text)), "PRIORITY_")
+	if value, ok := umbrav1.Priority_value[name]; ok {
+		return umbrav1.Priority(value), nil
+	}
+	return 0, fmt.Errorf("%q is not critical, standard or batch", text)
+}
+
+func parseCheckpointMode(text string) (umbrav1.CheckpointMode, error) {
+	name := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "checkpoint_mode_")
+	if mode, ok := jobapi.CheckpointModes[name]; ok {
+		return mode, nil
+	}
+	return 0, fmt.Errorf("%q is not explicit or automatic", text)
+}
+
+func parseCount(text string) (int32, error) {
+	count, err := strconv.ParseUint(strings.TrimSpace(text), 10, 31)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a whole number", text)
+	}
+	return int32(count), nil
+}
+
+func parseBoolean(text string) (bool, error) {
+	index := slices.Index([]string{"false", "true", "no", "yes", "off", "on", "0", "1"}, strings.ToLower(strings.TrimSpace(text)))
+	if index < 0 {
+		return false, fmt.Errorf("%q is not true or false", text)
+	}
+	return index%2 == 1, nil
+}
+
+// checkRequiredFields names the required fields that a spec lacks.
+func checkRequiredFields(spec *umbrav1.TaskSpec) error {
+	var missing []string
+	for name, isSet := range map[string]bool{"power": spec.PowerWatts != 0, "duration": spec.Duration != nil, "deadline": spec.Deadline != nil} {
+		if !isSet {
+			missing = append(missing, name)
+		}
+	}
+	if slices.Sort(missing); len(missing) > 0 {
+		return errors.New("missing " + strings.Join(missing, ", "))
+	}
+	return nil
+}

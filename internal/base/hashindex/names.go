@@ -1,0 +1,81 @@
+package hashindex
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
+)
+
+// nameSeed keeps clients from choosing names that collide. As with the seed of a Go map, no result depends on it.
+var nameSeed = maphash.MakeSeed()
+
+// HashName returns a hash that is valid within this process.
+func HashName(name string) uint64 { return maphash.String(nameSeed, name) }
+
+// Names maps names to pointers. The zero Names is empty.
+type Names[V any] struct {
+	table Table[namedValue[V]]
+	// last saves the lookup when consecutive calls have one name, as those for one transaction do.
+	last namedValue[V]
+}
+
+type namedValue[V any] struct {
+	name  string
+	value *V
+}
+
+// Count returns the number of names.
+func (n *Names[V]) Count() int { return n.table.Count() }
+
+// Get returns the value of name, or nil.
+func (n *Names[V]) Get(name string) *V {
+	if name == n.last.name && n.last.value != nil {
+		return n.last.value
+	}
+	entry := n.table.Find(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
+	if entry == nil {
+		return nil
+	}
+	// The caller's string compares faster with itself than with an equal one.
+	n.last = namedValue[V]{name, entry.value}
+	return entry.value
+}
+
+// Put adds or replaces the value of name.
+func (n *Names[V]) Put(name string, value *V) {
+	n.Delete(name)
+	n.table.Insert(HashName(name), namedValue[V]{name, value})
+}
+
+// Delete removes name if it is present.
+func (n *Names[V]) Delete(name string) {
+	n.table.Delete(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
+	n.last = namedValue[V]{}
+}
+
+// List returns the names in ascending order.
+func (n *Names[V]) List() []string {
+	names := make([]string, 0, n.Count())
+	for partitionIndex := range PartitionCount {
+		for entry := range n.table.ScanPartition(partitionIndex) {
+			names = append(names, entry.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Prefetch loads the entries under hashes, which are from HashName, and appends their values to found.
+func (n *Names[V]) Prefetch(hashes []uint64, found []*V) ([]*V, prefetch.Sink) {
+	sink, names := n.table.Prefetch(hashes), make([]string, 0, prefetch.ChunkLength)
+	for _, hash := range hashes {
+		if entry := n.table.Find(hash, nil); entry != nil {
+			found, names = append(found, entry.value), append(names, entry.name)
+		}
+	}
+	for _, name := range names {
+		sink += prefetch.String(name)
+	}
+	return found, sink
+}

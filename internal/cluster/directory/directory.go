@@ -1,0 +1,199 @@
+// Package directory holds the cluster directory: the servers, the replicas of
+// each shard, the routing tables, and the secrets that issue certificates and tokens.
+package directory
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+)
+
+const (
+	// FormatVersion is the version of the stored directory of an upgraded cluster.
+	FormatVersion = 2
+	// FileName is the file of a server's credentials directory that holds its copy.
+	FileName = "directory.json"
+	// MaxShards is the largest number of shards.
+	MaxShards = 256
+	// maxPlatforms is ten times the largest supported fleet.
+	maxPlatforms = 40_000
+)
+
+// Directory is one revision of the directory. It is immutable, and safe for concurrent use.
+type Directory struct {
+	*directorypb.Directory
+}
+
+// Load reads a server's copy from its credentials directory.
+func Load(credentialsDirectory string) (Directory, error) {
+	path := filepath.Join(credentialsDirectory, FileName)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Directory{}, err
+	}
+	loaded := Directory{&directorypb.Directory{}}
+	if err := protojson.Unmarshal(data, loaded.Directory); err != nil {
+		return Directory{}, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := loaded.Validate(); err != nil {
+		return Directory{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return loaded, nil
+}
+
+// Save atomically replaces the copy in a server's credentials directory.
+func (d Directory) Save(credentialsDirectory string) error {
+	data, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(d.Directory)
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecretFile(filepath.Join(credentialsDirectory, FileName), data)
+}
+
+// Validate checks the references between the directory's parts.
+func (d Directory) Validate() error {
+	switch {
+	case d.FormatVersion < releasedFormatVersion || d.FormatVersion > FormatVersion:
+		return fmt.Errorf("format_version is %d, expected 1 to %d", d.FormatVersion, FormatVersion)
+	case int(d.SigningAuthority) >= len(d.Authorities):
+		return fmt.Errorf("signing_authority is %d, and there are %d authorities", d.SigningAuthority, len(d.Authorities))
+	case len(d.Platforms) > maxPlatforms:
+		return fmt.Errorf("there would be %d platforms, and the limit is %d", len(d.Platforms), maxPlatforms)
+	case len(d.TokenKeySeed) != ed25519.SeedSize:
+		return fmt.Errorf("token_key_seed has %d bytes, expected %d", len(d.TokenKeySeed), ed25519.SeedSize)
+	}
+	for platform, shard := range d.Platforms {
+		if int(shard) >= len(d.Shards) {
+			return fmt.Errorf("platform %s is on shard %d, and there are %d shards", platform, shard, len(d.Shards))
+		}
+	}
+	for index, shard := range d.Shards {
+		if len(shard.Replicas) == 0 || len(slices.Compact(slices.Sorted(slices.Values(shard.Replicas)))) < len(shard.Replicas) {
+			return fmt.Errorf("shard %d has the replicas %q, expected one or more distinct servers", index, shard.Replicas)
+		}
+		for _, name := range shard.Replicas {
+			if d.FindServer(name) == nil {
+				return fmt.Errorf("shard %d has a replica on the unknown server %s", index, name)
+			}
+		}
+	}
+	return cmp.Or(d.validateSealingKeys(), d.validateSlots())
+}
+
+// Edit returns a mutable copy at the next revision.
+func (d Directory) Edit() Directory {
+	edited := proto.CloneOf(d.Directory)
+	edited.Revision++
+	edited.Platforms, edited.RevokedTokens, edited.RevokedNodes = allocateMap(edited.Platforms), allocateMap(edited.RevokedTokens), allocateMap(edited.RevokedNodes)
+	return Directory{edited}
+}
+
+func allocateMap[V any](entries map[string]V) map[string]V {
+	if entries == nil {
+		return map[string]V{}
+	}
+	return entries
+}
+
+// HasSameContent reports whether the result of base.Edit is still unchanged.
+func (d Directory) HasSameContent(base Directory) bool {
+	return proto.Equal(d.Directory, base.Edit().Directory)
+}
+
+// FindServer returns the server with the given name, or nil.
+func (d Directory) FindServer(name string) *directorypb.Server {
+	for _, server := range d.Servers {
+		if server.Name == name {
+			return server
+		}
+	}
+	return nil
+}
+
+// ListServerAddresses returns the host:port of each server.
+func (d Directory) ListServerAddresses() []string {
+	addresses := make([]string, len(d.Servers))
+	for index, server := range d.Servers {
+		addresses[index] = server.Address
+	}
+	return addresses
+}
+
+// JoinAuthoritiesPEM returns the certificates of the trusted authorities.
+func (d Directory) JoinAuthoritiesPEM() string {
+	var joined strings.Builder
+	for _, authority := range d.Authorities {
+		joined.WriteString(authority.CertificatePem)
+	}
+	return joined.String()
+}
+
+// ParseSigningAuthority returns the authority that issues certificates.
+func (d Directory) ParseSigningAuthority() (*pki.Authority, error) {
+	authority := d.Authorities[d.SigningAuthority]
+	return pki.ParseAuthority([]byte(authority.CertificatePem), []byte(authority.KeyPem))
+}
+
+// IssueCertificate returns, in PEM, a certificate for the key publicDER.
+func (d Directory) IssueCertificate(identity pki.Identity, hosts []string, publicDER []byte) (string, error) {
+	publicKey, err := pki.ParsePublicKey(publicDER)
+	if err != nil {
+		return "", err
+	}
+	authority, err := d.ParseSigningAuthority()
+	if err != nil {
+		return "", err
+	}
+	identity.Generation = d.Revision
+	lifetime := time.Duration(d.CertificateLifetimeSeconds) * time.Second
+	certificatePEM, err := authority.IssueCertificate(identity, hosts, publicKey, lifetime)
+	return string(certificatePEM), err
+}
+
+// IsRevoked reports whether the certificate that asserts identity is revoked.
+func (d Directory) IsRevoked(identity pki.Identity) bool {
+	return identity.Generation < d.RevokedNodes[identity.String()]
+}
+
+// HasSigned reports whether certificate is from the signing authority.
+func (d Directory) HasSigned(certificate *x509.Certificate) (bool, error) {
+	authority, err := d.ParseSigningAuthority()
+	if err != nil {
+		return false, err
+	}
+	return authority.HasIssued(certificate), nil
+}
+
+// IssueBundle returns the credentials of a node, with a new key.
+func (d Directory) IssueBundle(identity pki.Identity, hosts []string) (pki.Bundle, error) {
+	key, err := pki.GenerateKey()
+	if err != nil {
+		return pki.Bundle{}, err
+	}
+	certificatePEM, err := d.IssueCertificate(identity, hosts, key.PublicDER)
+	return pki.Bundle{
+		CertificatePEM:  certificatePEM,
+		KeyPEM:          string(key.PEM),
+		AuthoritiesPEM:  d.JoinAuthoritiesPEM(),
+		ServerAddresses: d.ListServerAddresses(),
+		TokenPublicKey:  d.DeriveTokenPublicKey(),
+	}, err
+}
+
+// GenerateAuthority returns the record of a new certificate authority.
+func GenerateAuthority() (*directorypb.Authority, error) {
+	certificatePEM, keyPEM, err := pki.GenerateAuthority()
+	return &directorypb.Authority{CertificatePem: string(certificatePEM), KeyPem: string(keyPEM)}, err
+}

@@ -1,0 +1,40 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+)
+
+// restoreRevisionGap exceeds the number of changes that a backup can lack. A
+// certificate carries the revision that issued it, so without the gap a
+// revocation after the restore would miss one that was issued after the backup.
+const restoreRevisionGap = 1 << 32
+
+// EditForRestore returns the directory of a cluster that is restored from d. Unless
+// servers is empty, it replaces d's servers: those that it omits are revoked, and
+// their replicas go to the servers that hold the fewest.
+func (d Directory) EditForRestore(servers []*directorypb.Server) (Directory, error) {
+	edited := d.Edit()
+	edited.Revision += restoreRevisionGap
+	if len(servers) == 0 {
+		return edited, nil
+	}
+	edited.Servers = nil
+	for _, server := range servers {
+		if err := edited.AddServer(server.Name, server.Address); err != nil {
+			return Directory{}, err
+		}
+	}
+	for _, server := range d.Servers {
+		if edited.FindServer(server.Name) == nil {
+			edited.RevokedNodes[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = edited.Revision
+		}
+	}
+	for _, shard := range edited.Shards {
+		kept := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return edited.FindServer(name) == nil })
+		shard.Replicas = append(kept, edited.SelectReplicas(len(shard.Replicas)-len(kept), kept...)...)
+	}
+	return edited, edited.Validate()
+}

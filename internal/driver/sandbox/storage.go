@@ -1,0 +1,181 @@
+package sandbox
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+)
+
+const (
+	// Each directory entry after the first freeEntryCount counts as entryBytes of
+	// storage, which bounds the inodes and the manifest.
+	freeEntryCount = 1000
+	entryBytes     = 128
+	// The blocks of directories and the unused ends of blocks count beyond freeOverheadBytes.
+	freeOverheadBytes = 4 << 20
+	sectorBytes       = 512
+	// queuedFilesInode stands for the files whose descriptors wait in a socket's queue. No file has the number.
+	queuedFilesInode = 0
+)
+
+// storageTally sums the storage of files. Holes do not count, nor does what a
+// file system allocates speculatively past the end of a file that grows.
+type storageTally struct{ dataBytes, overheadBytes, entryCount int64 }
+
+func (t *storageTally) addFile(sizeBytes, allocatedBytes, blockBytes int64) {
+	dataBytes := min(sizeBytes, allocatedBytes)
+	t.dataBytes += dataBytes
+	t.overheadBytes += min(allocatedBytes-dataBytes, (blockBytes-sizeBytes%blockBytes)%blockBytes)
+}
+
+func (t *storageTally) getTotal() int64 {
+	return t.dataBytes + max(0, t.overheadBytes-freeOverheadBytes) + max(0, t.entryCount-freeEntryCount)*entryBytes
+}
+
+// storageMeter measures what a job holds of the state directory's file system. It is safe for concurrent use.
+//
+// An unlinked file is hidden if only a mapping or a socket's queue refers to it, since /proc
+// shows its size only to the host's root. It cannot grow then, so it gets the bytes that
+// neither were freed nor are visible when it is first found.
+type storageMeter struct {
+	mutex       sync.Mutex
+	hiddenSizes map[uint64]int64
+	// These are from the end of the last measurement.
+	visibleBytes int64
+	counters     diskCounters
+}
+
+// diskCounters are two upper bounds of a job's growth: other jobs change the first, and rewriting raises the second.
+type diskCounters struct{ freeBytes, writtenBytes int64 }
+
+func readDiskCounters() diskCounters {
+	counters := diskCounters{freeBytes: measureFreeSpace()}
+	for _, id := range listNumbers("/proc") { // The supervisor's count includes the processes that it has reaped.
+		counters.writtenBytes += sumFields(getProcDirectory(id)+"/io", "write_bytes")
+	}
+	return counters
+}
+
+func measureFreeSpace() int64 {
+	status := readFileSystemStatus(WorkingDirectory)
+	return int64(status.Bavail) * status.Frsize
+}
+
+func (m *storageMeter) measure() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	processes := listJobProcesses()
+	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), readDiskCounters()
+	var tally storageTally
+	sockets := tally.addUnlinkedFiles(processes, hiddenExtents)
+	tally.addTree(hiddenExtents)
+	growthBytes := min(m.counters.freeBytes-counters.freeBytes, counters.writtenBytes-m.counters.writtenBytes)
+	missingBytes := m.visibleBytes + growthBytes - tally.getTotal()
+	// Reading a socket's queue delays its release if the job closes it meanwhile, so that needs a reason.
+	if (missingBytes > 0 || m.hiddenSizes[queuedFilesInode] > 0) && slices.ContainsFunc(sockets, hasQueuedFiles) {
+		hiddenExtents[queuedFilesInode] = 0
+	}
+	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
+	m.visibleBytes, m.counters = tally.getTotal(), readDiskCounters()
+	return tally.getTotal() + hiddenBytes
+}
+
+// estimateHiddenFiles divides missingBytes among the newly hidden files, and returns the size of
+// all. A job can fill holes through a mapping, so each file counts as at least its mapped extent.
+func (m *storageMeter) estimateHiddenFiles(extents map[uint64]int64, missingBytes int64) (byteCount int64) {
+	sizes := map[uint64]int64{}
+	var newInodes []uint64
+	for inode := range extents {
+		size, isKnown := m.hiddenSizes[inode]
+		if sizes[inode] = size; !isKnown || inode == queuedFilesInode {
+			newInodes = append(newInodes, inode)
+		}
+	}
+	for _, inode := range newInodes {
+		sizes[inode] += missingBytes / int64(len(newInodes))
+	}
+	for inode, extent := range extents {
+		sizes[inode] = max(0, sizes[inode])
+		byteCount += max(sizes[inode], extent)
+	}
+	m.hiddenSizes = sizes
+	return byteCount
+}
+
+func hasQueuedFiles(socket *openFile) bool {
+	return sumFields(socket.directory+"/fdinfo/"+strconv.Itoa(socket.descriptor), "scm_fds") > 0
+}
+
+// addUnlinkedFiles adds the files that are open but have no name, and removes them from hiddenExtents. It returns the open sockets.
+func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
+	var root unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, WorkingDirectory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
+	for file := range iterateOpenFiles(processes) {
+		status := &file.status
+		switch {
+		case status.Mnt_id == root.Mnt_id && status.Nlink == 0:
+			t.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
+			delete(hiddenExtents, status.Ino)
+		case file.hasType(unix.S_IFSOCK):
+			sockets = append(sockets, file)
+		}
+	}
+	return sockets
+}
+
+// addTree adds the working directory, and removes from hiddenExtents the files that have another name in it.
+func (t *storageTally) addTree(hiddenExtents map[uint64]int64) {
+	const minPreallocatedBytes = 1 << 20
+	isXFS, linkedInodes := readFileSystemStatus(WorkingDirectory).Type == unix.XFS_SUPER_MAGIC, map[uint64]bool{}
+	_ = filetree.Walk(WorkingDirectory, func(entry *filetree.Entry, err error) error { // The job may change the tree meanwhile.
+		status := &entry.Status
+		if t.entryCount++; err != nil || linkedInodes[status.Ino] {
+			return nil
+		}
+		delete(hiddenExtents, status.Ino)
+		allocatedBytes := status.Blocks * sectorBytes
+		if status.Nlink > 1 && !entry.IsDirectory() {
+			linkedInodes[status.Ino] = true
+		}
+		if status.Mode&unix.S_IFMT != unix.S_IFREG {
+			t.overheadBytes += allocatedBytes
+			return nil
+		}
+		if isXFS && allocatedBytes >= minPreallocatedBytes {
+			allocatedBytes = max(0, allocatedBytes-measurePreallocation(entry))
+		}
+		t.addFile(status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
+		return nil
+	})
+}
+
+// measurePreallocation returns the bytes allocated past the end of a file, which would pass for data in its holes.
+func measurePreallocation(entry *filetree.Entry) (byteCount int64) {
+	const fiemapRequest, maxExtentCount = 0xc020660b, 32
+	// The kernel's struct fiemap, and its array of struct fiemap_extent.
+	request := struct {
+		start, length                  uint64
+		_, mappedCount, extentCount, _ uint32
+		extents                        [maxExtentCount]struct {
+			offset, _, length int64
+			_                 [4]uint64
+		}
+	}{start: uint64(entry.Status.Size), length: 1 << 62, extentCount: maxExtentCount}
+	_ = entry.Call("map extents", func(parent int) error { // A failure leaves no extents.
+		descriptor, err := unix.Openat(parent, entry.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return err
+		}
+		_, _, _ = unix.Syscall(unix.SYS_IOCTL, uintptr(descriptor), fiemapRequest, uintptr(unsafe.Pointer(&request)))
+		return unix.Close(descriptor)
+	})
+	for _, extent := range request.extents[:request.mappedCount] {
+		byteCount += extent.offset + extent.length - max(extent.offset, entry.Status.Size)
+	}
+	return byteCount
+}

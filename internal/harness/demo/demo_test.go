@@ -1,0 +1,24 @@
+package demo
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+)
+
+func TestDemoKeepsEveryPromiseAndSavesEveryJob(t *testing.T) {
+	var output strings.Builder
+	result, err := Run(t.Context(), Options{Directory: t.TempDir(), Output: &output, IsTerminal: true, Binary: clustertest.BuildBinary(t)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, outcome, _ := strings.Cut(regexp.MustCompile("\x1b\\[[0-9?]*[a-zA-Z]").ReplaceAllString(output.String(), ""), "What happened")
+	if len(result.FindingCounts) > 0 || strings.Count(outcome, " held ") != 5 {
+		t.Errorf("outcome = %s, expected five promises that held and no finding", outcome)
+	}
+	if evacuation := result.Evacuations[0]; evacuation.SavedJobs < statefulJobCount || evacuation.SavedJobs != evacuation.Jobs {
+		t.Errorf("evacuation = %+v, expected every job saved, and at least %d", evacuation, statefulJobCount)
+	}
+}

@@ -1,0 +1,247 @@
+package runner
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/history"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+)
+
+const (
+	programTenant = "programs"
+	// A program writes programOutput after programStepCount steps, in each of which its files are inconsistent for programStepSeconds.
+	programOutput      = "result"
+	programStepCount   = 16
+	programStepSeconds = 0.5
+	pythonPath         = "/usr/bin/python3"
+)
+
+var resumePattern = regexp.MustCompile(`first step [1-9]`)
+
+// program is a file of testdata/programs, with the way in which it is checkpointed.
+type program struct {
+	name, fileName string
+	env            map[string]string
+	// keepsState is false if every instance starts from an empty directory.
+	keepsState bool
+}
+
+func listPrograms() (programs []program) {
+	type checkpointMode struct {
+		name                       string
+		env                        map[string]string
+		keepsState, needsCrashSafe bool
+	}
+	modes := []checkpointMode{
+		{name: "default", env: map[string]string{"CHECKPOINT_COMMAND": "true"}},
+		{name: "calls", env: map[string]string{"CHECKPOINT_COMMAND": "umbra job checkpoint"}, keepsState: true},
+		{name: "automatic", env: map[string]string{"CHECKPOINT_COMMAND": "true", "UMBRA_CHECKPOINTS": "automatic"}, keepsState: true, needsCrashSafe: true},
+	}
+	for _, source := range []struct {
+		name, fileName, journalMode string
+		isCrashSafe                 bool
+	}{
+		{name: "append", fileName: "append.sh"},
+		{name: "fork", fileName: "fork.sh"},
+		{name: "mapped_file", fileName: "mapped_file.py"},
+		{name: "sqlite_wal", fileName: "sqlite.py", journalMode: "WAL", isCrashSafe: true},
+		{name: "sqlite_journal", fileName: "sqlite.py", journalMode: "DELETE", isCrashSafe: true},
+	} {
+		for _, mode := range modes {
+			if mode.needsCrashSafe && !source.isCrashSafe {
+				continue
+			}
+			env := map[string]string{"STEP_COUNT": fmt.Sprint(programStepCount), "STEP_SECONDS": fmt.Sprint(programStepSeconds), "JOURNAL_MODE": source.journalMode}
+			maps.Copy(env, mode.env)
+			programs = append(programs, program{source.name + "-" + mode.name, source.fileName, env, mode.keepsState})
+		}
+	}
+	return programs
+}
+
+func (p program) buildJob(t *testing.T) *umbrav1.ExecJob {
+	source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
+	requireNoError(t, err)
+	interpreter := map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)]
+	return &umbrav1.ExecJob{Command: []string{interpreter, "-c", string(source)}, Env: p.env}
+}
+
+// programStart starts every program on a cell.
+type programStart struct {
+	at   float64
+	cell string
+}
+
+// programRun is a scenario of faults on 3 platforms of 3 cells, among whose tasks are real programs.
+type programRun struct {
+	serverCount int
+	starts      []programStart
+	events      []scenario.Event
+	endSeconds  float64
+}
+
+// programResult is what became of one task of a program.
+type programResult struct {
+	requestID string
+	output    []byte
+	// log has a line "first step N" for each instance whose log survived.
+	log           []byte
+	instanceCount int
+}
+
+// play requires a run without a finding, and returns the results by the programs' names.
+func (r programRun) play(t *testing.T) map[string][]*programResult {
+	shape := devcluster.NewShape(3, 3)
+	shape.ServerCount = r.serverCount
+	events := append(slices.Clone(r.events), &scenario.End{Header: atSecond(r.endSeconds)})
+	jobs, byRequestID, byProgram := map[string]*umbrav1.ExecJob{}, map[string]*programResult{}, map[string][]*programResult{}
+	for _, p := range listPrograms() {
+		for _, start := range r.starts {
+			submit := newCanary(start.at, start.cell, programStepCount*programStepSeconds)
+			submit.Tenant, submit.RequestID, submit.StateBytes = programTenant, p.name+"-"+submit.RequestID, 8<<20
+			events = append(events, submit)
+			result := &programResult{requestID: submit.RequestID}
+			jobs[submit.RequestID], byRequestID[submit.RequestID] = p.buildJob(t), result
+			byProgram[p.name] = append(byProgram[p.name], result)
+		}
+	}
+	var mutex sync.Mutex
+	report, _ := runScenario(t, Options{
+		Shape: shape, EndsWhenIdle: true,
+		EditSpec: func(key scenario.TaskKey, spec *umbrav1.TaskSpec) {
+			if key.Tenant == programTenant {
+				spec.Driver = &umbrav1.TaskSpec_Exec{Exec: jobs[key.RequestID]}
+				spec.OutputPaths, spec.MemoryBytes, spec.MaxDuration = []string{programOutput}, 128<<20, durationpb.New(10*time.Minute)
+			}
+		},
+		OnRecord: func(record history.Record) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, event := range record.JobEvents {
+				if event.Tenant == programTenant && event.Kind == history.JobStarted {
+					byRequestID[event.RequestID].instanceCount++
+				}
+			}
+		},
+		OnEnd: func(ctx context.Context, operator *client.Client) {
+			for requestID, result := range byRequestID {
+				result.output = downloadProgramOutput(ctx, t, operator, requestID)
+				err := operator.ReadLogs(ctx, programTenant, requestID, false, func(piece *umbrav1.ReadLogsResponse) error {
+					result.log = append(result.log, piece.Data...)
+					return nil
+				})
+				if err != nil {
+					t.Errorf("read the log of %s: %v", requestID, err)
+				}
+			}
+		},
+	}, sortEvents(events))
+	if len(report.FindingCounts) > 0 {
+		t.Errorf("findings = %v, expected none", report.FindingCounts)
+	}
+	return byProgram
+}
+
+func downloadProgramOutput(ctx context.Context, t *testing.T, operator *client.Client, requestID string) []byte {
+	directory := t.TempDir()
+	outputs, err := operator.ListOutputs(ctx, programTenant, requestID)
+	if err == nil {
+		err = operator.DownloadOutputs(ctx, programTenant, requestID, outputs, directory, nil)
+	}
+	content, readErr := os.ReadFile(filepath.Join(directory, programOutput))
+	if err != nil || readErr != nil || len(content) == 0 {
+		found, _ := operator.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: programTenant, RequestId: requestID})
+		task := found.GetTask()
+		t.Errorf("task %s has no output (%v): it is %s with the failure %q and the decision %v", requestID, err, task.GetState(), task.GetFailure(), task.GetDecision())
+	}
+	return content
+}
+
+// compareWithUndisturbedRun requires each program to give its undisturbed output, and the faults to have interrupted it at least once.
+func (r programRun) compareWithUndisturbedRun(t *testing.T) {
+	_, sandboxErr := exec.New(exec.Config{})
+	sandboxtest.SkipIfUnavailable(t, sandboxErr)
+	if _, err := os.Stat(pythonPath); err != nil {
+		t.Skip(err)
+	}
+	acquireSlot(t, getFaultRunSlots())
+	var undisturbed, disturbed map[string][]*programResult
+	isComplete := t.Run("undisturbed", func(t *testing.T) {
+		undisturbed = programRun{serverCount: 1, starts: []programStart{{0, "p0-c0"}}, endSeconds: timeoutSeconds}.play(t)
+	})
+	if !isComplete {
+		return
+	}
+	t.Run("faults", func(t *testing.T) {
+		disturbed = r.play(t)
+		for _, p := range listPrograms() {
+			expectSameOutputs(t, p, undisturbed[p.name][0], disturbed[p.name])
+		}
+	})
+}
+
+func expectSameOutputs(t *testing.T, p program, undisturbed *programResult, disturbed []*programResult) {
+	if undisturbed.instanceCount != 1 {
+		t.Errorf("the undisturbed task %s had %d instances, expected 1", undisturbed.requestID, undisturbed.instanceCount)
+	}
+	restartCount, resumeCount := 0, 0
+	for _, result := range disturbed {
+		if !bytes.Equal(result.output, undisturbed.output) {
+			t.Errorf("output of %s after %d instances = %q, expected %q; log: %s", result.requestID, result.instanceCount, result.output, undisturbed.output, result.log)
+		}
+		restartCount += max(0, result.instanceCount-1)
+		resumeCount += len(resumePattern.FindAll(result.log, -1))
+	}
+	t.Logf("%s: %d tasks, %d further instances, %d known to have skipped completed steps", p.name, len(disturbed), restartCount, resumeCount)
+	if restartCount == 0 || p.keepsState && resumeCount == 0 {
+		t.Errorf("%s had %d further instances and %d that skipped completed steps, so the faults did not test it", p.name, restartCount, resumeCount)
+	}
+}
+
+func TestRealProgramsGiveUndisturbedOutputs(t *testing.T) {
+	t.Parallel()
+	programRun{
+		serverCount: 3, endSeconds: timeoutSeconds,
+		starts: []programStart{{0, "p0-c0"}, {0.5, "p1-c0"}, {1, "p2-c0"}},
+		events: []scenario.Event{
+			// The first cell's jobs are suspended and then moved, the second's restart in place, and the third's lose their disk.
+			newPowerStep(2, 0.1, "p0-c0"), newPowerStep(3, 1, "p0-c0"), &scenario.Degrade{Header: atSecond(4), Cell: "p0-c0", FailAfterSeconds: new(3.0)},
+			newFault(5, kill, "p1-c0", 1), newFault(6, wipe, "p2-c0", 0), newFault(8, kill, leader, 1),
+		},
+	}.compareWithUndisturbedRun(t)
+}
+
+func TestLongRealProgramsUnderRandomFaults(t *testing.T) {
+	requireLongFlag(t)
+	const loadSeconds = 122
+	random := rand.New(rand.NewPCG(*seedFlag, 0))
+	run := programRun{serverCount: 5, endSeconds: loadSeconds + timeoutSeconds, events: drawFaults(random, 3, loadSeconds)}
+	for _, event := range run.events {
+		switch event := event.(type) {
+		case *scenario.Degrade:
+			run.starts = append(run.starts, programStart{max(0, event.At-3), event.Cell})
+		case *scenario.Submit:
+			run.starts = append(run.starts, programStart{event.At, event.Cells[0]})
+		}
+	}
+	run.events = append(run.events, generateLoad(random, scenario.NewFleet(3, 3), loadSeconds)...)
+	run.compareWithUndisturbedRun(t)
+}

@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	sessionTimeout = 2 * time.Second
+	scrubInterval  = 5 * time.Second
+)
+
+// agent is one process of a cell: the production core.Cell, with a simulated
+// session, job driver and chunk store around it. It implements core.Effects.
+type agent struct {
+	*world.Process
+	cell      *cell
+	fleet     *fleetWorkload
+	core      *core.Cell
+	bootID    uint64
+	startedAt time.Duration
+	wakeAt    int64
+	draw      core.Draw
+
+	jobs      map[uint64]*job
+	cancelled map[*core.Operation]bool
+	session   *session
+}
+
+func startAgent(c *cell) *agent {
+	w := c.fleet
+	a := &agent{
+		cell: c, fleet: w, bootID: w.Random.Uint64(), startedAt: w.Now(), wakeAt: core.Never,
+		jobs: map[uint64]*job{}, cancelled: map[*core.Operation]bool{},
+	}
+	config := core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk.objects)), ScrubInterval: scrubInterval.Milliseconds()}
+	for _, id := range slices.Sorted(maps.Keys(c.disk.exits)) {
+		config.Exits = append(config.Exits, proto.CloneOf(c.disk.exits[id]))
+	}
+	a.core, a.Process = core.NewCell(config, a), w.StartProcess(a.advance)
+	a.Run(func() { a.openSession(nil) })
+	a.Repeat(agentpb.HeartbeatInterval, a.maintainSession)
+	a.Repeat(programInterval, a.runPrograms)
+	return a
+}
+
+// getTime returns the agent's monotonic time in milliseconds.
+func (a *agent) getTime() int64 { return (a.fleet.Now() - a.startedAt).Milliseconds() }
+
+// advance runs after every input, and checks that the draw is within the sensed limits.
+func (a *agent) advance() {
+	reading := a.cell.getReading()
+	a.core.SetReading(reading)
+	a.core.Advance(a.getTime())
+	if a.draw.Power > reading.Power || a.draw.Heat > reading.Heat {
+		a.fleet.Failf("P2: %s draws %+v, but senses %+v", a.cell.name, a.draw, reading)
+	}
+	if wakeAt := max(a.core.NextWakeTime(), a.getTime()+1); wakeAt < a.wakeAt {
+		a.wakeAt = wakeAt
+		a.Schedule(time.Duration(wakeAt-a.getTime())*time.Millisecond, func() {
+			if a.wakeAt == wakeAt {
+				a.wakeAt = core.Never
+			}
+		})
+	}
+}
+
+// session is an agent's stream to one server.
+type session struct {
+	send    func(*agentpb.SessionRequest)
+	close   func()
+	heardAt time.Duration
+	// clockOffset comes from the least delayed response.
+	clockOffset int64
+}
+
+// openSession connects to target, or to a random server if it is nil.
+func (a *agent) openSession(target *server) {
+	w, c := a.fleet, a.cell
+	if target == nil {
+		target = world.DrawOne(w.World, w.servers...)
+	}
+	w.Logf("%s: connects to %s", c.name, target.name)
+	s := &session{heardAt: w.Now()}
+	s.send, s.close = w.connectSession(c, target, func(response *agentpb.SessionResponse) {
+		a.Run(func() {
+			if a.session == s {
+				a.handleResponse(response)
+			}
+		})
+	})
+	a.session = s
+	s.send(&agentpb.SessionRequest{Shard: uint32(c.shard.id), Registrations: []*ledgerpb.Registration{{
+		Cell: c.name, Platform: c.platform, Retained: a.core.ListRetained(),
+		Agent: &ledgerpb.Agent{Address: c.name, DiskId: c.disk.id, BootId: a.bootID, StorageBytes: 1 << 40, MemoryBytes: 1 << 40},
+	}}})
+}
+
+func (a *agent) closeSession() {
+	if a.session != nil {
+		a.session.close()
+		a.session = nil
+		a.core.EndSession(a.getTime())
+	}
+}
+
+func (a *agent) maintainSession() {
+	if a.session != nil && a.fleet.Now()-a.session.heardAt < sessionTimeout {
+		a.session.send(&agentpb.SessionRequest{})
+		return
+	}
+	a.closeSession()
+	a.openSession(nil)
+}
+
+func (a *agent) handleResponse(response *agentpb.SessionResponse) {
+	if slices.ContainsFunc(response.Refusals, (*agentpb.RegistrationRefusal).GetIsDuplicate) {
+		a.core.Relinquish()
+	}
+	if response.Redirect != nil || len(response.Refusals) > 0 {
+		a.closeSession()
+		if leader := response.Redirect.GetAddress(); leader != "" {
+			a.openSession(a.fleet.findServer(leader))
+		}
+		return
+	}
+	a.session.heardAt = a.fleet.Now()
+	a.session.clockOffset = max(a.session.clockOffset, response.LedgerTime-a.getTime())
+	a.core.SetClockOffset(a.session.clockOffset)
+	for _, update := range response.Updates {
+		a.cell.shard.checkCommitted("the schedule of "+a.cell.name, update.Tasks...)
+		a.core.ApplyUpdate(update)
+	}
+	for _, result := range response.Results {
+		a.fleet.Logf("%s: report %d: %v", a.cell.name, result.Number, result.Refusal)
+		if result.Refusal == ledgerpb.Refusal_REFUSAL_STALE_EPOCH {
+			a.fleet.counters["stale reports refused"]++
+		}
+		a.core.ApplyResult(a.getTime(), result.Number)
+	}
+}
+
+// SendReport implements core.Effects.
+func (a *agent) SendReport(number uint64, report *ledgerpb.Report) {
+	a.fleet.Logf("%s: report %d: %v", a.cell.name, number, report)
+	if a.session != nil {
+		a.session.send(&agentpb.SessionRequest{Reports: []*agentpb.NumberedReport{{Number: number, Report: proto.CloneOf(report)}}})
+	}
+}
+
+// SetDraw implements core.Effects.
+func (a *agent) SetDraw(draw core.Draw) { a.draw = draw }
+
+// RecordEvent implements core.Effects.
+func (a *agent) RecordEvent(event *umbrav1.JobEvent) {
+	a.fleet.Logf("%s: %s epoch %d: %v", a.cell.name, event.RequestId, event.Epoch, event.Kind)
+}
+
+// SaveExit implements core.Effects. A crash may precede the write.
+func (a *agent) SaveExit(exit *ledgerpb.ExitReport) {
+	saved := proto.CloneOf(exit)
+	a.Schedule(a.fleet.syncLatency, func() { a.cell.disk.exits[saved.Instance.TaskId] = saved })
+}
+
+// ForgetExit implements core.Effects.
+func (a *agent) ForgetExit(taskID uint64) {
+	a.Schedule(a.fleet.syncLatency, func() { delete(a.cell.disk.exits, taskID) })
+}

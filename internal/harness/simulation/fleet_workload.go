@@ -1,0 +1,186 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	fleetFaultDuration = 20 * time.Second
+	// decisionTimeout is how long after the return of a quorum overdue work must be decided.
+	decisionTimeout = 5 * time.Second
+)
+
+// fleetWorkload is the whole of Umbra: shards on the servers, an agent on each cell,
+// telemetry, and tenants who submit, repeat, cancel and approve tasks.
+type fleetWorkload struct {
+	*cluster
+	shards []*ledgerChecker
+	cells  []*cell
+	// operationLatency bounds the time of an agent's disk operation or transfer.
+	operationLatency time.Duration
+
+	// linkRate is in bytes a second.
+	linkRate int64
+
+	// requests lists them all from the start, and slotTables every table so far.
+	requests    []*request
+	slotTables  []slotTable
+	openCalls   []*openCall
+	leaderHints []*server // by shard
+	watchers    []*watcher
+}
+
+func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
+	w := &fleetWorkload{cluster: c, linkRate: 100_000_000, operationLatency: world.DrawOne(c.World, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)}
+	c.tickInterval, c.otherHosts = 25*time.Millisecond, []string{clientHost}
+	for len(c.groups) < shardCount {
+		c.addGroup()
+	}
+	owners := map[string]uint32{}
+	for _, group := range c.groups {
+		shard := newLedgerChecker(group, owners)
+		group.onEntry = shard.applyEntry
+		w.shards, w.leaderHints = append(w.shards, shard), append(w.leaderHints, nil)
+		platformCount, cellsPerPlatform := 2+c.Random.IntN(2)/max(1, shardCount-1), 2+c.Random.IntN(2)/shardCount
+		for index := range platformCount * cellsPerPlatform {
+			platform := fmt.Sprint("p", 10*int(group.id)+index/cellsPerPlatform)
+			cell := &cell{fleet: w, shard: shard, name: fmt.Sprint(platform, "-c", index%cellsPerPlatform), platform: platform, limitPercent: 100}
+			cell.replaceDisk()
+			w.cells, c.otherHosts = append(w.cells, cell), append(c.otherHosts, cell.name)
+		}
+	}
+	homes := w.drawHomes()
+	w.slotTables = []slotTable{{homes: homes, previousHomes: homes}}
+	return w
+}
+
+// findCell returns the named cell, or nil.
+func (w *fleetWorkload) findCell(name string) *cell {
+	if index := slices.IndexFunc(w.cells, func(c *cell) bool { return c.name == name }); index >= 0 {
+		return w.cells[index]
+	}
+	return nil
+}
+
+func (w *fleetWorkload) startCells() {
+	hardware := w.StartProcess(func() {})
+	for _, cell := range w.cells {
+		cell.start()
+		cell.publish()
+		hardware.Repeat(publicationInterval, func() { cell.publish() })
+		hardware.Repeat(time.Second, cell.checkTrueLimit)
+	}
+}
+
+func (w *fleetWorkload) startLoad() []fault {
+	w.startCells()
+	for _, shard := range w.shards {
+		policy := &ledgerpb.Policy{ApprovalThreshold: approvalThreshold, CellTimeout: world.DrawOne[int64](w.World, 0, 3_000), PlatformTimeout: world.DrawOne[int64](w.World, 0, 5_000)}
+		w.execute(clientHost, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: policy}}, func(*ledgerpb.Result) {})
+	}
+	for range world.DrawOne(w.World, 6, 15, 40) {
+		r := w.addRequest()
+		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), func() { w.submitRequest(r) })
+	}
+	clients := w.StartProcess(func() {})
+	clients.Repeat(500*time.Millisecond, w.checkDeadlines)
+	w.startWatchers(clients)
+	if len(w.shards) > 1 && w.DrawPercent(70) {
+		clients.Repeat(world.DrawOne(w.World, 500*time.Millisecond, 3*time.Second), w.moveSlots)
+	}
+	return append(w.listCellFaults(), fault{name: "leadership transfer", inject: w.transferLeadership}, fault{name: "overload", inject: w.overloadLeader})
+}
+
+// stopLoad need not stop the calls, since each was scheduled with its task.
+func (w *fleetWorkload) stopLoad() {
+	for _, watcher := range w.watchers {
+		watcher.finalSequence = watcher.shard.sequence
+	}
+}
+
+// checkDeadlines checks that no task waits past its deadline while the ledger is available.
+func (w *fleetWorkload) checkDeadlines() {
+	if w.activeFaultCount > 0 || w.mayTimeBeWrong() || w.findUnhealthyReplica() != "" {
+		w.disturbedAt = w.Now()
+	}
+	if w.Now()-w.disturbedAt < decisionTimeout {
+		return
+	}
+	for _, shard := range w.shards {
+		for _, task := range listByKey(shard.liveTasks) {
+			if task.Status != ledgerpb.Status_STATUS_PENDING {
+				continue
+			}
+			w.counters["deadline checks"]++
+			if overdue := w.getTrueTime().Sub(time.UnixMilli(task.Spec.Deadline)); overdue > 0 {
+				w.Failf("P4: %v is still waiting %v after its deadline", taskSummary{task}, overdue)
+			}
+		}
+	}
+}
+
+func (w *fleetWorkload) findUnfinishedWork() string {
+	for _, call := range w.openCalls {
+		// Telemetry never stops, so a recent publication may be open.
+		if command, _ := call.subject.(*ledgerpb.Command); command.GetPublish() == nil || w.Now()-call.startedAt > callTimeout {
+			return fmt.Sprintf("%v has no answer", call.subject)
+		}
+	}
+	for _, watcher := range w.watchers {
+		if watcher.cursor < watcher.finalSequence {
+			return fmt.Sprintf("the watcher of shard %d is at transaction %d, expected %d", watcher.shard.id, watcher.cursor, watcher.finalSequence)
+		}
+	}
+	for _, shard := range w.shards {
+		if lead := time.UnixMilli(shard.time).Sub(w.getTrueTime()); lead > maxClockError {
+			return fmt.Sprintf("the time of shard %d is %v ahead", shard.id, lead)
+		}
+		if tasks := listByKey(shard.liveTasks); len(tasks) > 0 {
+			return fmt.Sprintf("%v is unfinished", taskSummary{tasks[0]})
+		}
+		if problem := cmp.Or(w.findUnrepairedObject(shard), w.findLaggingReplica(shard)); problem != "" {
+			return problem
+		}
+	}
+	for _, cell := range w.cells {
+		if record := cell.shard.cells[cell.name]; record.GetLiveness() != ledgerpb.Liveness_LIVENESS_CONNECTED {
+			return fmt.Sprintf("%s has liveness %v", cell.name, record.GetLiveness())
+		}
+		if record := cell.shard.cells[cell.name]; record.Quarantine != nil || record.DuplicateAgent != nil {
+			return fmt.Sprintf("%s still has the quarantine {%v} or the duplicate agent {%v}", cell.name, record.Quarantine, record.DuplicateAgent)
+		}
+		if len(cell.agent.jobs) > 0 || cell.agent.draw.Power > 0 {
+			return fmt.Sprintf("%s has %d jobs and draws %+v after every task has finished", cell.name, len(cell.agent.jobs), cell.agent.draw)
+		}
+		for _, id := range slices.Sorted(maps.Keys(cell.disk.objects)) {
+			if object := cell.shard.objects[id]; object.Deleted || ledger.FindReplica(object, cell.name) == nil {
+				return fmt.Sprintf("%s still stores the released object %d", cell.name, id)
+			}
+		}
+	}
+	return ""
+}
+
+// findUnrepairedObject describes an object that has an intact copy, but too few of them.
+func (w *fleetWorkload) findUnrepairedObject(shard *ledgerChecker) string {
+	for _, object := range listByKey(shard.objects) {
+		intactCount := 0
+		for _, replica := range object.Replicas {
+			if w.findCell(replica.Cell).disk.findIntactVersion(object.Id, object.Content) != nil {
+				intactCount++
+			}
+		}
+		if !object.Deleted && intactCount > 0 && intactCount < shard.countRequiredCopies() {
+			return fmt.Sprintf("an object has %d intact copies: %v", intactCount, object)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,98 @@
+// Package simulation runs Umbra's production logic in a seeded, deterministic world
+// of faults, and checks its promises at every step. docs/testing.md describes it.
+//
+// A run has three phases: load with random faults, repair of every fault, and a
+// bounded wait in which the system must finish its work and converge.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
+)
+
+// epochUnixNanoseconds is the true wall time at the start of every run.
+const epochUnixNanoseconds = 1_800_000_000 * int64(time.Second)
+
+// Workload selects what runs on top of the simulated servers.
+type Workload string
+
+const (
+	// WorkloadLog proposes opaque entries and changes the membership. It is cheap,
+	// and tests consensus alone.
+	WorkloadLog Workload = "log"
+	// WorkloadRecovery is WorkloadLog after a forced recovery.
+	WorkloadRecovery Workload = "recovery"
+	// WorkloadFleet runs the ledger, the planner, the shard core and the agents' core.
+	WorkloadFleet Workload = "fleet"
+)
+
+// Counters counts what happened in a run, by name. They show that the faults bite
+// and that the checks have something to check.
+type Counters map[string]int
+
+// Result is the outcome of one seed.
+type Result struct {
+	// Err is the first violation, or nil.
+	Err         error
+	Fingerprint uint64
+	Duration    time.Duration // virtual
+	Counters    Counters
+}
+
+// workload is the application on the servers, with its clients and its invariants.
+type workload interface {
+	// openMachine starts the state machine of a replica from what it has stored.
+	openMachine(replica *replica) stateMachine
+	// startLoad starts the clients, and returns the workload's own faults.
+	startLoad() []fault
+	// stopLoad ends new requests. It is called once the faults are repaired.
+	stopLoad()
+	// findUnfinishedWork describes work that has not yet converged, or returns "".
+	findUnfinishedWork() string
+}
+
+// Run simulates one seed. If trace is not nil, it receives a log of the run.
+func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
+	w := world.New(seed, trace)
+	result.Counters = Counters{}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.Failf("panic: %v\n%s", cause, debug.Stack())
+		}
+		result.Err, result.Fingerprint, result.Duration = w.Err(), w.Fingerprint(), w.Now()
+	}()
+
+	cluster := newCluster(w, result.Counters, world.DrawOne(w, 3, 5))
+	var faultDuration, recoveryTimeout time.Duration
+	switch kind {
+	case WorkloadLog:
+		cluster.workload, faultDuration, recoveryTimeout = newLogWorkload(cluster), 12*time.Second, 30*time.Second
+	case WorkloadRecovery:
+		cluster.workload, faultDuration, recoveryTimeout = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}, 14*time.Second, 60*time.Second
+	case WorkloadFleet:
+		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3)), fleetFaultDuration, 90*time.Second
+	default:
+		panic(fmt.Sprintf("unknown workload %q", kind))
+	}
+	cluster.start()
+	injector := startInjector(cluster, cluster.workload.startLoad())
+	w.RunUntil(faultDuration, nil)
+
+	injector.repairAll()
+	cluster.workload.stopLoad()
+	findProblem := func() string {
+		if problem := cluster.findUnhealthyReplica(); problem != "" {
+			return problem
+		}
+		return cluster.workload.findUnfinishedWork()
+	}
+	if !w.RunUntil(faultDuration+recoveryTimeout, func() bool { return findProblem() == "" }) && w.Err() == nil {
+		cluster.logStatus()
+		w.Failf("liveness: %v after the last fault, %s", recoveryTimeout, findProblem())
+	}
+	return result
+}

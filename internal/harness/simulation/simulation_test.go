@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"flag"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", 0, "number of seeds to run; 0 selects the quick set")
+	firstSeed = flag.Uint64("first-seed", 1, "first seed to run")
+	isTracing = flag.Bool("print-log", false, "print the log of each run")
+)
+
+func TestMain(m *testing.M) {
+	// A run keeps a few megabytes alive, so the default would collect almost continuously.
+	debug.SetGCPercent(2000)
+	m.Run()
+}
+
+const maxReportedFailures = 20
+
+// runSeeds runs the selected seeds on all cores, and returns the sums of their counters.
+func runSeeds(t *testing.T, workload Workload, quickSeedCount uint64) Counters {
+	count := quickSeedCount
+	if *seedCount > 0 {
+		count = *seedCount
+	}
+	var trace io.Writer
+	if *isTracing {
+		trace = os.Stdout
+	}
+	var (
+		workers         sync.WaitGroup
+		mutex           sync.Mutex
+		startedCount    atomic.Uint64
+		failureCount    atomic.Uint64
+		virtualDuration time.Duration
+		totals          = Counters{}
+	)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for offset := startedCount.Add(1) - 1; offset < count && failureCount.Load() < maxReportedFailures; offset = startedCount.Add(1) - 1 {
+				result := Run(workload, *firstSeed+offset, trace)
+				if result.Err != nil {
+					failureCount.Add(1)
+					t.Errorf("seed %d: %v", *firstSeed+offset, result.Err)
+				}
+				mutex.Lock()
+				totals["seeds"]++
+				virtualDuration += result.Duration
+				for name, value := range result.Counters {
+					totals[name] += value
+				}
+				mutex.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("virtual time: %v", virtualDuration.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[name], name)
+	}
+	if t.Failed() {
+		t.Logf("replay with: go test ./internal/harness/simulation -run '^%s$' -v -seeds 1 -print-log -first-seed SEED", t.Name())
+	}
+	return totals
+}
+
+// requireCoverage fails if the quick set no longer reaches one of the named events.
+func requireCoverage(t *testing.T, totals Counters, names ...string) {
+	for _, name := range names {
+		if totals[name] == 0 && *seedCount == 0 && !t.Failed() {
+			t.Errorf("counter %q is 0, expected the quick set to reach it", name)
+		}
+	}
+}
+
+func TestLogWorkload(t *testing.T) {
+	totals := runSeeds(t, WorkloadLog, 300)
+	requireCoverage(t, totals, "snapshots installed", "reads confirmed", "fault: rolled-back disk", "fault: membership change")
+}
+
+func TestRecoveryWorkload(t *testing.T) {
+	requireCoverage(t, runSeeds(t, WorkloadRecovery, 60), "forced recoveries", "snapshots installed")
+}
+
+func TestFleetWorkload(t *testing.T) {
+	totals := runSeeds(t, WorkloadFleet, 200)
+	requireCoverage(t, totals, "moves committed", "jobs restored", "copies repaired", "stale reports refused", "deadline checks", "checkpoint requests answered",
+		"snapshots installed", "tasks: STATUS_SUCCEEDED", "tasks: STATUS_FORWARDED", "decisions: OUTCOME_DEFERRED", "decisions: OUTCOME_NEEDS_APPROVAL",
+		"slot moves completed", "pointers imported", "stale routes refused", "transactions watched", "watches on lagging replicas", "flood submissions refused")
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for _, workload := range []Workload{WorkloadLog, WorkloadRecovery, WorkloadFleet} {
+		fingerprints := map[uint64]bool{}
+		const replayCount = 12
+		for seed := range uint64(replayCount) {
+			first, second := Run(workload, seed, nil), Run(workload, seed, io.Discard)
+			if first.Fingerprint != second.Fingerprint || !maps.Equal(first.Counters, second.Counters) {
+				t.Errorf("%s seed %d: fingerprint = %x on replay, expected %x", workload, seed, second.Fingerprint, first.Fingerprint)
+			}
+			fingerprints[first.Fingerprint] = true
+		}
+		if len(fingerprints) != replayCount {
+			t.Errorf("%s: %d distinct fingerprints, expected %d", workload, len(fingerprints), replayCount)
+		}
+	}
+}

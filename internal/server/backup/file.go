@@ -1,0 +1,106 @@
+// Package backup writes, verifies and restores backups of the ledger.
+//
+// A backup is a ZIP archive, whose checksums cover every entry: manifest.json,
+// which includes the cluster directory and so its secrets, and one store
+// snapshot for each shard. Checkpoint data stays on the cells.
+package backup
+
+import (
+	"archive/zip"
+	"compress/flate"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
+)
+
+// FormatVersion is the version of the backup file.
+const FormatVersion = 1
+
+const manifestEntryName = "manifest.json"
+
+func makeSnapshotEntryName(shardID uint32) string { return fmt.Sprintf("shard-%d.snapshot", shardID) }
+
+// Write writes a backup of the cluster that source describes. writeSnapshot
+// supplies the store snapshot of each shard.
+func Write(destination io.Writer, source directory.Directory, writeSnapshot func(shardID uint32, destination io.Writer) error) error {
+	manifest := &backuppb.Manifest{
+		FormatVersion: FormatVersion, CreatedAt: time.Now().UnixMilli(), ShardCount: source.CountReadyShards(), Directory: source.Directory,
+	}
+	encoded, err := protojson.MarshalOptions{Multiline: true, UseProtoNames: true}.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	archive := zip.NewWriter(destination)
+	archive.RegisterCompressor(zip.Deflate, func(output io.Writer) (io.WriteCloser, error) { return flate.NewWriter(output, flate.BestSpeed) })
+	entry, err := archive.Create(manifestEntryName)
+	if err != nil {
+		return err
+	}
+	if _, err := entry.Write(encoded); err != nil {
+		return err
+	}
+	for shardID := range manifest.ShardCount {
+		if entry, err = archive.Create(makeSnapshotEntryName(shardID)); err != nil {
+			return err
+		}
+		if err := writeSnapshot(shardID, entry); err != nil {
+			return err
+		}
+	}
+	return archive.Close()
+}
+
+// File is an open backup.
+type File struct {
+	Manifest *backuppb.Manifest
+	archive  *zip.ReadCloser
+}
+
+// Open reads the manifest of the backup at path.
+func Open(path string) (*File, error) {
+	archive, err := zip.OpenReader(path)
+	if errors.Is(err, zip.ErrFormat) {
+		return nil, fmt.Errorf("%s is truncated or is not a backup: %w", path, err)
+	} else if err != nil {
+		return nil, err
+	}
+	file := &File{Manifest: &backuppb.Manifest{}, archive: archive}
+	if err := file.readManifest(); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %s: %w", path, manifestEntryName, err), archive.Close())
+	}
+	return file, nil
+}
+
+func (f *File) readManifest() error {
+	encoded, err := fs.ReadFile(f.archive, manifestEntryName)
+	if err != nil {
+		return err
+	}
+	if err := protojson.Unmarshal(encoded, f.Manifest); err != nil {
+		return err
+	}
+	if f.Manifest.FormatVersion != FormatVersion || f.Manifest.Directory == nil {
+		return fmt.Errorf("format_version is %d, expected %d with a directory", f.Manifest.FormatVersion, FormatVersion)
+	}
+	return f.Directory().Validate()
+}
+
+// Directory returns the cluster directory at the time of the backup.
+func (f *File) Directory() directory.Directory {
+	return directory.Directory{Directory: f.Manifest.Directory}
+}
+
+// OpenSnapshot returns the store snapshot of a shard. A read fails at the end if its checksum is wrong.
+func (f *File) OpenSnapshot(shardID uint32) (io.ReadCloser, error) {
+	return f.archive.Open(makeSnapshotEntryName(shardID))
+}
+
+// Close closes the file.
+func (f *File) Close() error { return f.archive.Close() }

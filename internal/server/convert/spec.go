@@ -1,0 +1,234 @@
+package convert
+
+import (
+	"cmp"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	// maxRequestWatts is far above MaxCellWatts, so that a task too large for any
+	// cell gets a decision that says what would fit. maxWork still bounds it.
+	maxRequestWatts = 1e9
+	maxWork         = MaxCellWatts * 1000 * float64(MaxDuration/1e6)
+	maxSizeBytes    = 1 << 50
+	maxAttempts     = 100
+	maxListEntries  = 256
+	maxLabels       = 64
+	maxLabelBytes   = 256
+	maxPathBytes    = 255
+	// maxSpecBytes bounds the memory of a task on every replica.
+	maxSpecBytes = 64 << 10
+
+	defaultDirtyFraction = 0.1
+	// The sandbox enforces both sizes, so an exec job cannot leave them at 0.
+	defaultExecStateBytes  = 64 << 20
+	defaultExecMemoryBytes = 1 << 30
+)
+
+// ToLedgerSpec validates spec, and fills in its defaults. The result shares slices and maps with spec.
+func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
+	var c Checker
+	if c.requireField("spec", spec != nil); spec == nil {
+		return nil, c.err
+	}
+	converted := &ledgerpb.Spec{
+		Priority:         cmp.Or(spec.Priority, umbrav1.Priority_PRIORITY_STANDARD),
+		StateBytes:       c.CheckRange("spec.state_bytes", spec.StateBytes, maxSizeBytes),
+		MemoryBytes:      c.CheckRange("spec.memory_bytes", spec.MemoryBytes, maxSizeBytes),
+		MaxAttempts:      uint32(max(1, c.CheckRange("spec.max_attempts", int64(spec.MaxAttempts), maxAttempts))),
+		ForbidSuspension: spec.ForbidSuspension,
+		Platforms:        c.checkNames("spec.platforms", spec.Platforms),
+		Cells:            c.checkNames("spec.cells", spec.Cells),
+		Labels:           c.checkLabels("spec.labels", spec.Labels),
+	}
+	if spec.Priority < 0 || spec.Priority > umbrav1.Priority_PRIORITY_CRITICAL {
+		c.Fail("spec.priority", "is %d, expected batch, standard or critical", spec.Priority)
+	}
+	c.convertPower(spec, converted)
+	c.convertTimes(spec, converted)
+	c.convertDriver(spec, converted)
+	c.convertResumption(spec, converted)
+	return converted, c.err
+}
+
+func (c *Checker) convertPower(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec) {
+	converted.Power = c.ConvertWatts("spec.power_watts", spec.PowerWatts, maxRequestWatts)
+	if converted.Power == 0 {
+		c.Fail("spec.power_watts", "is required, and must be positive")
+	}
+	converted.MinPower = cmp.Or(c.ConvertWatts("spec.min_power_watts", spec.MinPowerWatts, maxRequestWatts), converted.Power)
+	if converted.MinPower > converted.Power {
+		c.Fail("spec.min_power_watts", "is %g, which exceeds power_watts=%g", spec.MinPowerWatts, spec.PowerWatts)
+	}
+	converted.Heat = converted.Power
+	if spec.HeatWatts != nil {
+		converted.Heat = c.ConvertWatts("spec.heat_watts", *spec.HeatWatts, maxRequestWatts)
+	}
+}
+
+func (c *Checker) convertTimes(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec) {
+	converted.Duration = c.ConvertDuration("spec.duration", spec.Duration, MaxDuration)
+	if converted.Duration == 0 {
+		c.Fail("spec.duration", "is required, and must be positive")
+	}
+	maxDuration := c.ConvertDuration("spec.max_duration", spec.MaxDuration, MaxDuration)
+	converted.MaxDuration = cmp.Or(maxDuration, converted.Duration)
+	converted.MayOverrun = maxDuration == 0 && spec.GetExec() != nil
+	if converted.MaxDuration < converted.Duration {
+		c.Fail("spec.max_duration", "is %s, which is less than duration=%s", spec.MaxDuration.AsDuration(), spec.Duration.AsDuration())
+	}
+	if float64(max(converted.Power, converted.Heat))*float64(converted.MaxDuration) > maxWork {
+		c.Fail("spec.power_watts", "or heat_watts, times the duration, exceeds %d W for one year", MaxCellWatts)
+	}
+	c.requireField("spec.deadline", spec.Deadline != nil)
+	converted.Deadline = c.ConvertTimestamp("spec.deadline", spec.Deadline)
+	converted.EarliestStart = c.ConvertTimestamp("spec.earliest_start", spec.EarliestStart)
+	converted.CheckpointInterval = c.ConvertDuration("spec.checkpoint_interval", spec.CheckpointInterval, MaxDuration)
+}
+
+func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec) {
+	dirtyFraction := defaultDirtyFraction
+	switch synthetic, exec := spec.GetSynthetic(), spec.GetExec(); {
+	case synthetic != nil:
+		if synthetic.DirtyFraction != nil {
+			dirtyFraction = *synthetic.DirtyFraction
+		}
+		if len(spec.Inputs) > 0 || len(spec.OutputPaths) > 0 {
+			c.Fail("spec.inputs", "and spec.output_paths require spec.exec")
+		}
+	case exec != nil:
+		converted.Exec = c.checkExec(exec)
+		converted.StateBytes = cmp.Or(converted.StateBytes, defaultExecStateBytes)
+		converted.MemoryBytes = cmp.Or(converted.MemoryBytes, defaultExecMemoryBytes)
+		converted.Inputs = c.convertInputs(spec.Inputs)
+		converted.OutputPaths = c.convertOutputPaths(spec.OutputPaths)
+		if size := proto.Size(spec); size > maxSpecBytes {
+			c.Fail("spec", "has %d bytes, and the limit is %d; upload large data as an input", size, maxSpecBytes)
+		}
+	default:
+		c.Fail("spec.synthetic", "or spec.exec is required")
+	}
+	converted.DirtyMillionths = c.scaleQuantity("spec.synthetic.dirty_fraction", dirtyFraction, 1, 1e6)
+}
+
+func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
+	c.requireField("spec.exec.command", len(exec.Command) > 0 && exec.Command[0] != "")
+	for _, argument := range exec.Command {
+		c.checkNoNUL("spec.exec.command", argument)
+	}
+	for _, name := range slices.Sorted(maps.Keys(exec.Env)) {
+		if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") && name != jobapi.CheckpointModeVariable {
+			c.Fail("spec.exec.env", "has the name %.100q; a name is not empty, has no '=' and does not start with UMBRA_", name)
+		}
+		c.checkNoNUL("spec.exec.env", name+exec.Env[name])
+	}
+	// A copy drops unknown fields, which would make an identical retry differ.
+	return &umbrav1.ExecJob{Command: exec.Command, Env: exec.Env}
+}
+
+func (c *Checker) convertInputs(inputs []*umbrav1.Input) []*ledgerpb.Input {
+	if c.CheckCount("spec.inputs", len(inputs), maxListEntries); c.err != nil {
+		return nil
+	}
+	var converted []*ledgerpb.Input
+	for _, input := range inputs {
+		c.CheckIdentifier("spec.inputs.artifact", input.Artifact)
+		inputPath := c.cleanPath("spec.inputs.path", cmp.Or(input.Path, input.Artifact))
+		for _, earlier := range converted {
+			if strings.HasPrefix(earlier.Path+"/", inputPath+"/") || strings.HasPrefix(inputPath, earlier.Path+"/") {
+				c.Fail("spec.inputs.path", "%q overlaps %q", inputPath, earlier.Path)
+			}
+		}
+		converted = append(converted, &ledgerpb.Input{Artifact: input.Artifact, Path: inputPath})
+	}
+	return converted
+}
+
+func (c *Checker) convertOutputPaths(paths []string) []string {
+	c.CheckCount("spec.output_paths", len(paths), maxListEntries)
+	var cleaned []string
+	for _, outputPath := range paths {
+		cleaned = append(cleaned, c.cleanPath("spec.output_paths", outputPath))
+	}
+	return cleaned
+}
+
+func (c *Checker) cleanPath(field, relativePath string) string {
+	c.CheckLength(field, relativePath, maxPathBytes)
+	c.checkNoNUL(field, relativePath)
+	cleaned := path.Clean(relativePath)
+	if !filepath.IsLocal(relativePath) || cleaned == "." {
+		c.Fail(field, "%.100q must be a relative path that stays inside its directory", relativePath)
+	}
+	return cleaned
+}
+
+func (c *Checker) checkNames(field string, names []string) []string {
+	c.CheckCount(field, len(names), maxListEntries)
+	for _, name := range names {
+		c.CheckName(field, name)
+	}
+	return names
+}
+
+func (c *Checker) checkLabels(field string, labels map[string]string) map[string]string {
+	c.CheckCount(field, len(labels), maxLabels)
+	for key, value := range labels {
+		if key == "" || len(key) > maxLabelBytes || len(value) > maxLabelBytes {
+			c.Fail(field, "has the key %.40q; a key has 1 to %d bytes, and a value at most as many", key, maxLabelBytes)
+		}
+	}
+	return labels
+}
+
+// ToAPISpec is the inverse of ToLedgerSpec. Submitting its result again is an identical retry.
+func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
+	if spec == nil {
+		return nil
+	}
+	converted := &umbrav1.TaskSpec{
+		PowerWatts:         toWatts(spec.Power),
+		MinPowerWatts:      toWatts(spec.MinPower),
+		HeatWatts:          new(toWatts(spec.Heat)),
+		Duration:           toDuration(spec.Duration),
+		Deadline:           timestamppb.New(time.UnixMilli(spec.Deadline)),
+		Priority:           spec.Priority,
+		StateBytes:         spec.StateBytes,
+		CheckpointInterval: toDuration(spec.CheckpointInterval),
+		Platforms:          spec.Platforms,
+		Cells:              spec.Cells,
+		EarliestStart:      ToTimestamp(spec.EarliestStart),
+		Labels:             spec.Labels,
+		OutputPaths:        spec.OutputPaths,
+		MemoryBytes:        spec.MemoryBytes,
+		MaxAttempts:        int32(spec.MaxAttempts),
+		CheckpointMode:     spec.CheckpointMode,
+		StopSignal:         spec.StopSignal,
+		StopGracePeriod:    toDuration(spec.StopGracePeriod),
+		ForbidSuspension:   spec.ForbidSuspension,
+	}
+	if spec.MaxDuration != spec.Duration || spec.Exec != nil && !spec.MayOverrun {
+		converted.MaxDuration = toDuration(spec.MaxDuration)
+	}
+	for _, input := range spec.Inputs {
+		converted.Inputs = append(converted.Inputs, &umbrav1.Input{Artifact: input.Artifact, Path: input.Path})
+	}
+	if spec.Exec != nil {
+		converted.Driver = &umbrav1.TaskSpec_Exec{Exec: spec.Exec}
+	} else {
+		converted.Driver = &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{DirtyFraction: new(float64(spec.DirtyMillionths) / 1e6)}}
+	}
+	return converted
+}

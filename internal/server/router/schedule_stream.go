@@ -1,0 +1,52 @@
+package router
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard"
+)
+
+// scheduleStream turns the ledger's tasks into those that an agent receives.
+type scheduleStream struct {
+	shard.SessionStream
+	// openTask is Config.OpenScheduledTask.
+	openTask func(*ledgerpb.Task) (*ledgerpb.Task, error)
+	// specs is nil if the agent runs 0.1.0, and needs every spec in every update.
+	specs *agentpb.SpecCache
+}
+
+func (s scheduleStream) Send(response *agentpb.SessionResponse) (err error) {
+	for _, update := range response.Updates {
+		for index := 0; s.openTask != nil && index < len(update.Tasks); index++ {
+			if update.Tasks[index], err = s.openTask(update.Tasks[index]); err != nil {
+				return err
+			}
+		}
+		if s.specs != nil {
+			s.specs.Omit(update)
+			continue
+		}
+		for index, task := range update.Tasks {
+			update.Tasks[index] = declareCheckpointMode(task)
+		}
+	}
+	return s.SessionStream.Send(response)
+}
+
+// declareCheckpointMode returns task with its mode in its env. An agent of 0.1.0 looks
+// nowhere else, and would resume a program in explicit mode from arbitrary files.
+func declareCheckpointMode(task *ledgerpb.Task) *ledgerpb.Task {
+	for value, mode := range jobapi.CheckpointModes {
+		if mode == task.Spec.GetCheckpointMode() {
+			spec := proto.CloneOf(task.Spec)
+			proto.Merge(spec.Exec, &umbrav1.ExecJob{Env: map[string]string{jobapi.CheckpointModeVariable: value}})
+			return ledger.ReplaceSpec(task, spec)
+		}
+	}
+	return task
+}
