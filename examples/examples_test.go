@@ -16,6 +16,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	execdriver "github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -23,13 +24,6 @@ import (
 )
 
 const moveCount = 3
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 type testCluster struct {
 	*clustertest.Cluster
@@ -45,16 +39,16 @@ func startCluster(t *testing.T) testCluster {
 func (c testCluster) runTenantCommand(arguments ...string) string {
 	c.t.Helper()
 	output, err := c.RunCommand(c.t, append([]string{arguments[0], "--tenant", clustertest.TenantName}, arguments[1:]...)...)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return output
 }
 
 // waitForTask returns the task once it meets condition, which must be before it finishes.
 func (c testCluster) waitForTask(requestID, description string, condition func(*umbrav1.Task) bool) (task *umbrav1.Task) {
 	c.t.Helper()
-	clustertest.WaitUntil(c.t, description, func() bool {
+	require.WaitUntil(c.t, description, func() bool {
 		response, err := c.Tenant.Tasks.GetTask(c.t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		if task = response.Task; client.IsFinished(task.State) {
 			c.t.Fatalf("the task finished before %s: %v", description, task)
 		}
@@ -74,15 +68,15 @@ func (c testCluster) disturbTask(requestID string) {
 	for range moveCount {
 		source := task.Cell
 		_, err := c.RunCommand(c.t, "cell", "drain", source)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		task = waitForCheckpoint(task.Epoch)
 		_, err = c.RunCommand(c.t, "cell", "restore", source)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 	}
 	agent := c.FindProcess(task.Cell)
 	agent.Kill()
-	requireNoError(c.t, os.Rename(agent.DataDirectory, agent.DataDirectory+".destroyed"))
-	requireNoError(c.t, agent.Start(c.t.Context()))
+	require.NoError(c.t, os.Rename(agent.DataDirectory, agent.DataDirectory+".destroyed"))
+	require.NoError(c.t, agent.Start(c.t.Context()))
 }
 
 // downloadOutputs waits for a task's success, and returns it with its outputs.
@@ -93,7 +87,7 @@ func (c testCluster) downloadOutputs(requestID string) (*umbrav1.Task, map[strin
 	}
 	directory, outputs := c.t.TempDir(), map[string]string{}
 	c.runTenantCommand("task", "outputs", requestID, "--output", directory)
-	requireNoError(c.t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+	require.NoError(c.t, fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var content []byte
 			content, err = os.ReadFile(filepath.Join(directory, path))
@@ -126,13 +120,13 @@ func TestTilerGivesIdenticalResultsAfterMovesAndCellLoss(t *testing.T) {
 	cluster, directory := startCluster(t), t.TempDir()
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", directory, "./tiler")
 	build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
-	requireNoError(t, build.Run())
+	require.NoError(t, build.Run())
 	scene := image.NewGray(image.Rect(0, 0, 60, 1024))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(scene.Pix)
 	file, err := os.Create(filepath.Join(directory, "scene.png"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
-	requireNoError(t, png.Encode(file, scene))
+	require.NoError(t, png.Encode(file, scene))
 	cluster.runTenantCommand("artifact", "upload", file.Name())
 	cluster.runTenantCommand("artifact", "upload", filepath.Join(directory, "tiler"))
 
@@ -156,7 +150,7 @@ func TestSQLiteGivesIdenticalResultsAfterMovesAndCellLoss(t *testing.T) {
 	cluster.runReference("sqlite/task.yaml", "--env", total)
 	// However quick the job is, it must not end before its last disturbance.
 	taskFile, err := os.ReadFile("sqlite/task.yaml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, script, _ := strings.Cut(string(taskFile), "- |\n")
 	script += `until [ "$UMBRA_EPOCH" -ge ` + strconv.Itoa(moveCount+2) + " ]; do sleep 0.1; done"
 	cluster.runTenantCommand("task", "submit", "sqlite/task.yaml", "--id", "disturbed", "--env", total, "--checkpoint-interval", "1s", "--", "sh", "-ec", script)

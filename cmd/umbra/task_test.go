@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -36,7 +37,7 @@ func parseTaskLines(t *testing.T, output string) []*umbrav1.Task {
 
 func waitForOutput(t *testing.T, commandLine, text string) {
 	t.Helper()
-	clustertest.WaitUntil(t, fmt.Sprintf("'umbra %s' prints %q", commandLine, text), func() bool { return strings.Contains(expectCommand(t, commandLine, 0), text) })
+	require.WaitUntil(t, fmt.Sprintf("'umbra %s' prints %q", commandLine, text), func() bool { return strings.Contains(expectCommand(t, commandLine, 0), text) })
 }
 
 func TestClientCommandsOnACluster(t *testing.T) {
@@ -130,7 +131,7 @@ func testWatch(t *testing.T) {
 		firstLine <- line
 		_, _ = io.Copy(io.Discard, output)
 	}()
-	clustertest.WaitUntil(t, "the watch prints a change", func() bool {
+	require.WaitUntil(t, "the watch prints a change", func() bool {
 		expectCommand(t, "task submit"+shortTask, 0)
 		expectCommand(t, "task submit --label watched=yes"+shortTask, 0)
 		return len(firstLine) > 0
@@ -209,7 +210,7 @@ func testRevokedOperator(t *testing.T) {
 	}
 	expectCommand(t, "token revoke -- "+created.Info.Id, 0)
 	t.Setenv("UMBRA_TOKEN", created.Token)
-	clustertest.WaitUntil(t, "the simulator refuses the token", func() bool {
+	require.WaitUntil(t, "the simulator refuses the token", func() bool {
 		return executeCommand(t, "", "limit", "set", "--target", "p0", "--power-factor", "1").exitCode == exitDenied
 	})
 }

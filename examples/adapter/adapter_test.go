@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -35,13 +36,13 @@ func TestAdapterDrivesAClusterWithoutTheSimulator(t *testing.T) {
 		}
 	}
 	waitForCell := func(description string, condition func(*umbrav1.Cell) bool) {
-		clustertest.WaitUntil(t, description, func() bool {
+		require.WaitUntil(t, description, func() bool {
 			response, err := cluster.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: "p1-c0"})
 			return err == nil && condition(response.Cell)
 		})
 	}
 	waitForTask := func(description string, condition func(*umbrav1.Task) bool) {
-		clustertest.WaitUntil(t, description, func() bool {
+		require.WaitUntil(t, description, func() bool {
 			response, err := cluster.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "job"})
 			return err == nil && condition(response.Task)
 		})

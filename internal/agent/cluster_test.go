@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
@@ -26,28 +27,21 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-func mustSucceed(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func chooseFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	return listener.Addr().String()
 }
 
 func corruptPacks(t *testing.T, storeDirectory string) {
 	paths, err := filepath.Glob(filepath.Join(storeDirectory, "*", "*.pack"))
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		content[20] ^= 1
-		mustSucceed(t, os.WriteFile(path, content, 0o600))
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
 }
 
@@ -58,9 +52,9 @@ func startClusterWithResult(t *testing.T) *clustertest.Cluster {
 		PowerWatts: 10, Duration: durationpb.New(100 * time.Millisecond), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
 		StateBytes: 1 << 16, Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
 	})
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	_, err = cluster.Tenant.Wait(t.Context(), "", "job", nil)
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	return cluster
 }
 
@@ -72,10 +66,10 @@ func TestResultWithoutAnyCopyIsReportedAsLost(t *testing.T) {
 		cluster.FindProcess(cell).Kill()
 	}
 	for _, cell := range cells {
-		mustSucceed(t, os.RemoveAll(cluster.FindProcess(cell).DataDirectory))
-		mustSucceed(t, cluster.FindProcess(cell).Start(t.Context()))
+		require.NoError(t, os.RemoveAll(cluster.FindProcess(cell).DataDirectory))
+		require.NoError(t, cluster.FindProcess(cell).Start(t.Context()))
 	}
-	clustertest.WaitUntil(t, "listing the outputs gives data_loss", func() bool {
+	require.WaitUntil(t, "listing the outputs gives data_loss", func() bool {
 		_, err := cluster.Tenant.ListOutputs(t.Context(), "", "job")
 		return status.Code(err) == codes.DataLoss
 	})
@@ -87,28 +81,28 @@ func TestRestartedAgentRepairsCorruptCopyAndDeletesUnlistedData(t *testing.T) {
 	process.Kill()
 	storeDirectory := filepath.Join(process.DataDirectory, "cells", "p1-c0", "store")
 	listed, err := checkpoint.NewStore(storeDirectory).ListObjects()
-	if mustSucceed(t, err); len(listed) != 1 {
+	if require.NoError(t, err); len(listed) != 1 {
 		t.Fatalf("stored objects = %v, expected the job's result", listed)
 	}
 	isIntact := func() bool { return checkpoint.NewStore(storeDirectory).Scrub(t.Context(), listed[0]) == nil }
 	if corruptPacks(t, storeDirectory); isIntact() {
 		t.Fatal("the copy is intact after its packs were changed")
 	}
-	mustSucceed(t, os.Mkdir(filepath.Join(storeDirectory, "999999"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(storeDirectory, "999999"), 0o700))
 	metricsAddress := chooseFreeAddress(t)
 	process.Argv = append(process.Argv, "--scrub-interval", "500ms", "--metrics-listen", metricsAddress)
-	mustSucceed(t, process.Start(t.Context()))
+	require.NoError(t, process.Start(t.Context()))
 
-	clustertest.WaitUntil(t, "the copy is repaired, and nothing else is stored", func() bool {
+	require.WaitUntil(t, "the copy is repaired, and nothing else is stored", func() bool {
 		ids, _ := checkpoint.NewStore(storeDirectory).ListObjects()
 		return slices.Equal(ids, listed) && isIntact()
 	})
-	clustertest.WaitUntil(t, "the metrics count a fetch", func() bool {
+	require.WaitUntil(t, "the metrics count a fetch", func() bool {
 		response, err := http.Get("http://" + metricsAddress + "/metrics")
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		text, err := io.ReadAll(response.Body)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		return strings.Contains(string(text), `umbra_agent_operation_duration_seconds_count{operation="fetch",status="ok"}`)
 	})
 }
@@ -124,7 +118,7 @@ func TestProgramsStopWithoutSensorAndResumeOnlyWithIt(t *testing.T) {
 			PowerWatts: 10, Duration: durationpb.New(10 * time.Minute), Deadline: timestamppb.New(time.Now().Add(time.Hour)), Platforms: []string{platform},
 			Driver: &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", "while sleep 0.01; do echo >> steps.$UMBRA_EPOCH; done"}}},
 		})
-		mustSucceed(t, err)
+		require.NoError(t, err)
 	}
 	countSteps := func() (stepCounts [len(platforms)]int) {
 		for index, platform := range platforms {
@@ -137,7 +131,7 @@ func TestProgramsStopWithoutSensorAndResumeOnlyWithIt(t *testing.T) {
 		return stepCounts
 	}
 	waitForSteps := func(previous [len(platforms)]int) {
-		clustertest.WaitUntil(t, "the first instance of each job runs", func() bool {
+		require.WaitUntil(t, "the first instance of each job runs", func() bool {
 			stepCounts := countSteps()
 			return stepCounts[0] > previous[0] && stepCounts[1] > previous[1]
 		})

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -43,13 +44,13 @@ func (c sickCluster) submitScript(requestID, script string, edit func(*umbrav1.T
 	}
 	edit(spec)
 	_, err := c.Tenant.Submit(c.t.Context(), requestID, spec)
-	mustSucceed(c.t, err)
+	require.NoError(c.t, err)
 }
 
 func (c sickCluster) waitForTask(requestID string, expected umbrav1.TaskState) *umbrav1.Task {
 	c.t.Helper()
 	task, err := c.Tenant.Wait(c.t.Context(), "", requestID, nil)
-	if mustSucceed(c.t, err); task.State != expected {
+	if require.NoError(c.t, err); task.State != expected {
 		c.t.Fatalf("task = %v, expected %v", task, expected)
 	}
 	return task
@@ -72,7 +73,7 @@ func (c sickCluster) runPrograms(prefix string, count int) {
 
 func (c sickCluster) waitForVictim(description string, condition func(*umbrav1.Cell) bool) {
 	c.t.Helper()
-	clustertest.WaitUntil(c.t, description, func() bool {
+	require.WaitUntil(c.t, description, func() bool {
 		response, err := c.Operator.Fleet.GetCell(c.t.Context(), &umbrav1.GetCellRequest{Cell: victim})
 		return err == nil && condition(response.Cell)
 	})
@@ -80,7 +81,7 @@ func (c sickCluster) waitForVictim(description string, condition func(*umbrav1.C
 
 func (c sickCluster) waitForOutput(expected string, arguments ...string) {
 	c.t.Helper()
-	clustertest.WaitUntil(c.t, fmt.Sprintf("umbra %s prints %q", arguments, expected), func() bool {
+	require.WaitUntil(c.t, fmt.Sprintf("umbra %s prints %q", arguments, expected), func() bool {
 		output, _ := c.RunCommand(c.t, arguments...)
 		return strings.Contains(output, expected)
 	})
@@ -88,7 +89,7 @@ func (c sickCluster) waitForOutput(expected string, arguments ...string) {
 
 func (c sickCluster) setFault(state fault.State, names ...string) {
 	for _, name := range names {
-		mustSucceed(c.t, c.FindProcess(name).GetController().SetState(c.t.Context(), state))
+		require.NoError(c.t, c.FindProcess(name).GetController().SetState(c.t.Context(), state))
 	}
 }
 
@@ -105,10 +106,10 @@ func TestCellWithBlockedSyncIsQuarantined(t *testing.T) {
 	c.waitForOutput("has not completed a sync", "cell", "get", victim)
 
 	_, err := c.Operator.Fleet.DrainCell(t.Context(), &umbrav1.DrainCellRequest{Cell: victim})
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	c.waitForVictim("the drain has ended", func(cell *umbrav1.Cell) bool { return cell.JobCount+cell.CopyCount == 0 })
 	_, err = c.Operator.Fleet.RestoreCell(t.Context(), &umbrav1.RestoreCellRequest{Cell: victim})
-	mustSucceed(t, err)
+	require.NoError(t, err)
 
 	c.setFault(fault.State{}, victim)
 	c.waitForVictim("the cell has returned", isReady)
@@ -121,13 +122,13 @@ func TestCellWithBlockedSyncIsQuarantined(t *testing.T) {
 func TestFailureWithStateLimitAboveFreeSpaceIsRetriedOnlyTwice(t *testing.T) {
 	c := startSickCluster(t, devcluster.NewShape(2, 2))
 	var disk syscall.Statfs_t
-	mustSucceed(t, syscall.Statfs(c.FindProcess(victim).DataDirectory, &disk))
+	require.NoError(t, syscall.Statfs(c.FindProcess(victim).DataDirectory, &disk))
 	stateBytes := int64(disk.Blocks) * disk.Frsize
 	for _, process := range c.Processes {
 		if process.Role == devcluster.RoleAgent {
 			process.Stop()
 			process.Argv = append(process.Argv, "--storage", fmt.Sprint(10*stateBytes))
-			mustSucceed(t, process.Start(t.Context()))
+			require.NoError(t, process.Start(t.Context()))
 		}
 	}
 	c.runPrograms("before-", 8)
@@ -150,12 +151,12 @@ func TestSecondAgentIsRefusedUntilFirstDies(t *testing.T) {
 	first, directory := c.FindProcess(victim), t.TempDir()
 	argv := slices.Clone(first.Argv)
 	credentialsIndex := slices.Index(argv, "--credentials-dir") + 1
-	mustSucceed(t, os.CopyFS(filepath.Join(directory, "--credentials-dir"), os.DirFS(argv[credentialsIndex])))
+	require.NoError(t, os.CopyFS(filepath.Join(directory, "--credentials-dir"), os.DirFS(argv[credentialsIndex])))
 	for _, flag := range []string{"--credentials-dir", "--data-dir", "--fault-socket"} {
 		argv[slices.Index(argv, flag)+1] = filepath.Join(directory, flag)
 	}
 	second := osexec.CommandContext(t.Context(), argv[0], argv[1:]...)
-	mustSucceed(t, second.Start())
+	require.NoError(t, second.Start())
 	t.Cleanup(func() { _ = second.Wait() })
 
 	c.waitForOutput("duplicate agent: address=", "cell", "list")
@@ -190,14 +191,14 @@ func TestClusterRecoversFromStepOfAllClocks(t *testing.T) {
 			PowerWatts: 1, Duration: durationpb.New(time.Second), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
 			Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
 		})
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		hasStep = time.Until(task.Decision.DecidedAt.AsTime()) > time.Minute
 	}
 	for _, name := range servers {
 		c.FindProcess(name).Kill()
 	}
 	for _, name := range servers {
-		mustSucceed(t, c.FindProcess(name).Start(t.Context()))
+		require.NoError(t, c.FindProcess(name).Start(t.Context()))
 	}
 	c.runPrograms("after-", 5)
 	c.FindProcess(victim).Kill()

@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 const benchmarkBytes = 1 << 30
@@ -19,14 +21,14 @@ func BenchmarkDisk(b *testing.B) {
 	b.SetBytes(benchmarkBytes)
 	for b.Loop() {
 		file, err := os.Create(path)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		for range benchmarkBytes / len(block) {
 			_, err := file.Write(block)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
-		requireNoError(b, errors.Join(file.Sync(), file.Close()))
+		require.NoError(b, errors.Join(file.Sync(), file.Close()))
 		b.StopTimer()
-		requireNoError(b, os.Remove(path))
+		require.NoError(b, os.Remove(path))
 		b.StartTimer()
 	}
 }
@@ -35,15 +37,15 @@ func BenchmarkDisk(b *testing.B) {
 func createSyncedSource(b *testing.B, size int) *Source {
 	source := createSource(b, size)
 	file, err := os.Open(filepath.Join(source.directory, "state"))
-	requireNoError(b, err)
-	requireNoError(b, errors.Join(file.Sync(), file.Close()))
+	require.NoError(b, err)
+	require.NoError(b, errors.Join(file.Sync(), file.Close()))
 	return source
 }
 
 func releaseUntimed(b *testing.B, cells ...*testCell) {
 	b.StopTimer()
 	for _, cell := range cells {
-		requireNoError(b, cell.store.ReleaseObject(testObject))
+		require.NoError(b, cell.store.ReleaseObject(testObject))
 	}
 	b.StartTimer()
 }
@@ -77,9 +79,9 @@ func BenchmarkRestore(b *testing.B) {
 	version := captureState(b, store, createSyncedSource(b, benchmarkBytes), 1).Version
 	b.SetBytes(benchmarkBytes)
 	for b.Loop() {
-		requireNoError(b, store.Restore(b.Context(), testObject, version, StateTree, directory))
+		require.NoError(b, store.Restore(b.Context(), testObject, version, StateTree, directory))
 		b.StopTimer()
-		requireNoError(b, RemoveTree(directory))
+		require.NoError(b, RemoveTree(directory))
 		b.StartTimer()
 	}
 }
@@ -104,7 +106,7 @@ func BenchmarkReplicate(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.SetBytes(benchmarkBytes)
 			for b.Loop() {
-				requireNoError(b, replicate(b, origin, version, chain[:index+1]...)[index].Err)
+				require.NoError(b, replicate(b, origin, version, chain[:index+1]...)[index].Err)
 				releaseUntimed(b, chain...)
 			}
 		})
@@ -127,7 +129,7 @@ func BenchmarkCheckpoint(b *testing.B) {
 				version := captureState(b, cells[0].store, source, uint64(sequence)).Version
 				sentBytes += replicate(b, cells[0], version, cells[1:]...)[0].BytesReceived
 				for _, cell := range cells {
-					requireNoError(b, cell.store.ReleaseBefore(b.Context(), testObject, version))
+					require.NoError(b, cell.store.ReleaseBefore(b.Context(), testObject, version))
 				}
 			}
 			b.ReportMetric(float64(sentBytes)/float64(sequence*6*(stateBytes/64)), "sent/dirty")

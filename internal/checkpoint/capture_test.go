@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	pb "github.com/kobalt-orbital/umbra/internal/checkpoint/checkpointpb"
 )
 
@@ -28,7 +29,7 @@ func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
 	for index := range 2000 {
 		writeFileAt(t, join(fmt.Sprintf("many/%d/%d", index%10, index)), 0, fmt.Append(nil, index))
 	}
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.Mkdir(join("empty-directory"), 0o750), os.Chmod(join("empty-directory"), 0o770|os.ModeSticky|os.ModeSetgid),
 		os.Symlink("/outside/target", join("absolute-link")), os.Symlink("../..", join("many/escaping-link")),
 		os.Link(join("state"), join("hard-link")), unix.Mkfifo(join("fifo"), 0o640),
@@ -38,11 +39,11 @@ func TestRestorePreservesEveryKindOfEntry(t *testing.T) {
 
 	restored := createDirectory(t)
 	writeFileAt(t, filepath.Join(restored, "stale"), 0, []byte("x"))
-	requireNoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
+	require.NoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
 
 	requireSameDirectory(t, restored, source.directory)
 	var status syscall.Stat_t
-	requireNoError(t, syscall.Stat(filepath.Join(restored, "sparse"), &status))
+	require.NoError(t, syscall.Stat(filepath.Join(restored, "sparse"), &status))
 	if allocated := status.Blocks * 512; allocated > 1<<20 {
 		t.Errorf("sparse file has %d bytes allocated, expected at most 1 MiB", allocated)
 	}
@@ -54,7 +55,7 @@ func TestScatteredBlocksStaySparse(t *testing.T) {
 	restorer, path := store.NewRestorer(testObject, StateTree, restored), filepath.Join(source.directory, "state")
 	var version Version
 	for sequence := range int64(2) { // the second version has its data in other blocks of the same chunks
-		requireNoError(t, os.RemoveAll(path))
+		require.NoError(t, os.RemoveAll(path))
 		for index := range int64(blockCount) {
 			writeFileAt(t, path, index*stride+sequence*blockSize, generateBytes(byte(index), blockSize))
 		}
@@ -62,12 +63,12 @@ func TestScatteredBlocksStaySparse(t *testing.T) {
 		if version = snapshot.Version; snapshot.State.Bytes > 2*blockCount*blockSize {
 			t.Errorf("version %s stores %d bytes for %d blocks", version, snapshot.State.Bytes, blockCount)
 		}
-		requireNoError(t, restorer.Prepare(t.Context(), version))
+		require.NoError(t, restorer.Prepare(t.Context(), version))
 	}
-	requireNoError(t, restorer.Restore(t.Context(), version))
+	require.NoError(t, restorer.Restore(t.Context(), version))
 	requireSameDirectory(t, restored, source.directory)
 	var status syscall.Stat_t
-	requireNoError(t, syscall.Stat(filepath.Join(restored, "state"), &status))
+	require.NoError(t, syscall.Stat(filepath.Join(restored, "state"), &status))
 	if allocated := status.Blocks * 512; allocated > blockCount*blockSize*11/10 {
 		t.Errorf("restored file has %d bytes allocated for %d blocks", allocated, blockCount)
 	}
@@ -75,10 +76,10 @@ func TestScatteredBlocksStaySparse(t *testing.T) {
 
 func TestRestoreClearsSetuidBit(t *testing.T) {
 	source, store, restored := createSource(t, 10), NewStore(t.TempDir()), createDirectory(t)
-	requireNoError(t, os.Chmod(filepath.Join(source.directory, "state"), 0o755|os.ModeSetuid|os.ModeSetgid))
-	requireNoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
+	require.NoError(t, os.Chmod(filepath.Join(source.directory, "state"), 0o755|os.ModeSetuid|os.ModeSetgid))
+	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
 	info, err := os.Stat(filepath.Join(restored, "state"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if info.Mode() != 0o755 {
 		t.Errorf("mode = %v, expected -rwxr-xr-x", info.Mode())
 	}
@@ -127,10 +128,10 @@ func TestPreparedRestoreEqualsSourceAfterRandomChanges(t *testing.T) {
 				mutateDirectory(random, source.directory)
 			}
 			version = captureState(t, store, source, sequence).Version
-			requireNoError(t, store.ReleaseBefore(t.Context(), testObject, version))
-			requireNoError(t, restorer.Prepare(t.Context(), version))
+			require.NoError(t, store.ReleaseBefore(t.Context(), testObject, version))
+			require.NoError(t, restorer.Prepare(t.Context(), version))
 		}
-		requireNoError(t, restorer.Restore(t.Context(), version))
+		require.NoError(t, restorer.Restore(t.Context(), version))
 		requireSameDirectory(t, restored, source.directory)
 	}
 }
@@ -148,7 +149,7 @@ func TestPreCopyToleratesConcurrentChanges(t *testing.T) {
 	})
 	for sequence := range uint64(100) {
 		version := captureState(t, store, source, sequence).Version
-		requireNoError(t, store.Restore(ctx, testObject, version, StateTree, createDirectory(t)))
+		require.NoError(t, store.Restore(ctx, testObject, version, StateTree, createDirectory(t)))
 	}
 	stop()
 	mutating.Wait()
@@ -185,11 +186,11 @@ func captureIntoCache(t *testing.T, store *Store, source *Source) {
 func TestCaptureDetectsStoreToAlreadyDirtyMappedPage(t *testing.T) {
 	source, store := createSource(t, 1<<20), NewStore(t.TempDir())
 	file, err := os.OpenFile(filepath.Join(source.directory, "state"), os.O_RDWR, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer file.Close()
 	mapped, err := unix.Mmap(int(file.Fd()), 0, 1<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, unix.Munmap(mapped)) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, unix.Munmap(mapped)) }()
 	mapped[0]++
 	captureIntoCache(t, store, source)
 	mapped[0]++
@@ -199,10 +200,10 @@ func TestCaptureDetectsStoreToAlreadyDirtyMappedPage(t *testing.T) {
 func TestCaptureDetectsWriteThatRestoresModificationTime(t *testing.T) {
 	source, store := createSource(t, 1000), NewStore(t.TempDir())
 	path, modifiedAt := filepath.Join(source.directory, "state"), time.Unix(1000, 0)
-	requireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	require.NoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
 	captureIntoCache(t, store, source)
 	writeFileAt(t, path, 0, []byte("changed"))
-	requireNoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
+	require.NoError(t, os.Chtimes(path, modifiedAt, modifiedAt))
 	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
 }
 
@@ -218,7 +219,7 @@ func TestCaptureDoesNotCacheRecentlyChangedFile(t *testing.T) {
 func TestCaptureRereadsCachedFileAfterRelease(t *testing.T) {
 	source, store := createSource(t, 100_000), NewStore(t.TempDir())
 	captureIntoCache(t, store, source)
-	requireNoError(t, store.ReleaseObject(testObject))
+	require.NoError(t, store.ReleaseObject(testObject))
 	requireRestores(t, store, captureState(t, store, source, 2).Version, source)
 }
 
@@ -229,7 +230,7 @@ func TestCaptureRefusesDataOverQuota(t *testing.T) {
 	requireErrorIs(t, err, ErrTooLarge)
 	request.MaxBytes++
 	_, err = store.Capture(t.Context(), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestCaptureNeverReplacesVersion(t *testing.T) {
@@ -245,8 +246,8 @@ func TestCaptureRepeatsStateOfEarlierVersion(t *testing.T) {
 	first := captureState(t, store, source, 1).Version
 	request := CaptureRequest{Object: testObject, Version: Version{1, 2}, State: createSource(t, 5), RepeatStateOf: &first}
 	second, err := store.Capture(t.Context(), request)
-	requireNoError(t, err)
-	requireNoError(t, store.ReleaseBefore(t.Context(), testObject, second.Version))
+	require.NoError(t, err)
+	require.NoError(t, store.ReleaseBefore(t.Context(), testObject, second.Version))
 	requireRestores(t, store, second.Version, source)
 
 	writeFileAt(t, listFilesWithSuffix(t, store, packSuffix)[0], 0, []byte("damage"))
@@ -259,15 +260,15 @@ func TestReadFileStartsAtOffset(t *testing.T) {
 	source, store := createSource(t, 3*minChunkSize), NewStore(t.TempDir())
 	path := filepath.Join(source.directory, "state")
 	writeFileAt(t, path, 6*minChunkSize, []byte("after a hole"))
-	requireNoError(t, os.Symlink("state", filepath.Join(source.directory, "link")))
+	require.NoError(t, os.Symlink("state", filepath.Join(source.directory, "link")))
 	expected, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	tree, err := store.openTree(testObject, captureState(t, store, source, 1).Version, StateTree)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer tree.close()
 	for _, offset := range []int{0, 1, minChunkSize, 4*minChunkSize + 5, len(expected)} {
 		var actual bytes.Buffer
-		requireNoError(t, tree.readFile(t.Context(), "state", int64(offset), &actual))
+		require.NoError(t, tree.readFile(t.Context(), "state", int64(offset), &actual))
 		if !bytes.Equal(actual.Bytes(), expected[offset:]) {
 			t.Errorf("content from offset %d differs", offset)
 		}
@@ -290,7 +291,7 @@ func TestDecodeManifestRefusesUnsafeEntries(t *testing.T) {
 		"hard link to symlink": {Path: []byte("file"), Kind: pb.EntryKind_ENTRY_KIND_HARD_LINK, Target: []byte("link")},
 	} {
 		encoded, err := proto.Marshal(&pb.Manifest{ChunkSize: minChunkSize, Entries: []*pb.Entry{symlink, entry}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, err := decodeManifest(encoded); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("%s: error = %v, expected %v", name, err, ErrCorrupt)
 		}
@@ -302,14 +303,14 @@ func FuzzDecodeManifest(f *testing.F) {
 		{Path: []byte("a"), Kind: pb.EntryKind_ENTRY_KIND_DIRECTORY},
 		{Path: []byte("a/b"), Size: 5, ChunkDigests: generateBytes(1, digestSize)},
 	}})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(seed)
 	seed, err = proto.Marshal(&pb.Manifest{ChunkSize: 2 * minChunkSize, IsCompact: true, Entries: []*pb.Entry{
 		{Path: []byte("a"), Kind: kindDirectory},
 		{Path: []byte("b"), ParentNumber: 1, Size: 5000, ChunkDigests: generateBytes(1, digestSize), HoleSizes: []int64{4096}, ChunkSizes: []int64{904}},
 		{Path: []byte("c"), Kind: kindHardLink, OriginalNumber: 2},
 	}})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		manifest, err := decodeManifest(encoded)
@@ -332,12 +333,12 @@ func FuzzDecodeManifest(f *testing.F) {
 func TestRestoreSetsModeOfRoot(t *testing.T) {
 	store, source, directory := NewStore(t.TempDir()), createSource(t, 100), filepath.Join(t.TempDir(), "restored")
 	const expected = os.ModeDir | os.ModeSetgid | 0o751
-	requireNoError(t, os.Chmod(source.directory, expected))
+	require.NoError(t, os.Chmod(source.directory, expected))
 
-	requireNoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, directory))
+	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, directory))
 
 	info, err := os.Stat(directory)
-	if requireNoError(t, err); info.Mode() != expected {
+	if require.NoError(t, err); info.Mode() != expected {
 		t.Errorf("mode = %v, expected %v", info.Mode(), expected)
 	}
 }

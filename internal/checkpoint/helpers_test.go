@@ -16,18 +16,13 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"go.uber.org/goleak"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 
 const testObject ObjectID = 7
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireErrorIs(t testing.TB, err, expected error) {
 	t.Helper()
@@ -44,18 +39,18 @@ func generateBytes(seed byte, size int) []byte {
 
 func createDirectory(t testing.TB) string {
 	directory := filepath.Join(t.TempDir(), "tree")
-	requireNoError(t, os.Mkdir(directory, 0o700))
-	t.Cleanup(func() { requireNoError(t, RemoveTree(directory)) })
+	require.NoError(t, os.Mkdir(directory, 0o700))
+	t.Cleanup(func() { require.NoError(t, RemoveTree(directory)) })
 	return directory
 }
 
 func writeFileAt(t testing.TB, path string, offset int64, data []byte) {
 	t.Helper()
-	requireNoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
+	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o644)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt(data, offset)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 // createSource returns a source with one file, "state", of random content.
@@ -68,7 +63,7 @@ func createSource(t testing.TB, size int) *Source {
 func captureState(t testing.TB, store *Store, source *Source, sequence uint64) Snapshot {
 	t.Helper()
 	snapshot, err := store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: Version{1, sequence}, State: source})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return snapshot
 }
 
@@ -76,7 +71,7 @@ func captureState(t testing.TB, store *Store, source *Source, sequence uint64) S
 func describeDirectory(t testing.TB, directory string) map[string]string {
 	t.Helper()
 	descriptions := map[string]string{}
-	requireNoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
+	require.NoError(t, filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
 		if err != nil || path == directory {
 			return err
 		}
@@ -106,20 +101,20 @@ func requireSameDirectory(t testing.TB, actual, expected string) {
 func requireRestores(t testing.TB, store *Store, version Version, source *Source) {
 	t.Helper()
 	restored := createDirectory(t)
-	requireNoError(t, store.Restore(t.Context(), testObject, version, StateTree, restored))
+	require.NoError(t, store.Restore(t.Context(), testObject, version, StateTree, restored))
 	requireSameDirectory(t, restored, source.directory)
 }
 
 func listFilesWithSuffix(t testing.TB, store *Store, suffix string) []string {
 	paths, err := filepath.Glob(filepath.Join(store.getObjectDirectory(testObject), "*"+suffix))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return paths
 }
 
 func sumPackBytes(t testing.TB, store *Store) (total int64) {
 	for _, path := range listFilesWithSuffix(t, store, packSuffix) {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		total += info.Size()
 	}
 	return total
@@ -138,7 +133,7 @@ type testCell struct {
 // applied to accepted connections.
 func startCell(t testing.TB, name string, wrap func(net.Conn) net.Conn, options ...func(*TransportConfig)) *testCell {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cell := &testCell{peer: Peer{name, listener.Addr().String()}}
 	config := TransportConfig{
 		Store:     NewStore(filepath.Join(t.TempDir(), "store")),
@@ -211,6 +206,6 @@ func replicate(t testing.TB, source *testCell, version Version, chain ...*testCe
 		peers = append(peers, cell.peer)
 	}
 	receipts, err := source.Replicate(t.Context(), testObject, version, peers, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return receipts
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // describeTree describes each entry by a route that shares no code with the store: an
@@ -25,12 +27,12 @@ func describeTree(t *testing.T, directory string) (descriptions []string) {
 	describe = func(parent *os.File, prefix string) {
 		defer parent.Close()
 		names, err := parent.Readdirnames(-1)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		slices.Sort(names)
 		for _, name := range names {
 			path := fmt.Sprintf("/proc/self/fd/%d/%s", parent.Fd(), name)
 			var status unix.Stat_t
-			requireNoError(t, unix.Lstat(path, &status))
+			require.NoError(t, unix.Lstat(path, &status))
 			if firstPaths[status.Ino] == "" {
 				firstPaths[status.Ino] = prefix + name
 			}
@@ -38,7 +40,7 @@ func describeTree(t *testing.T, directory string) (descriptions []string) {
 			descriptions = append(descriptions, fmt.Sprintf("%q %o %v links=%d %q %q", prefix+name, status.Mode, status.Mtim, status.Nlink, firstPaths[status.Ino], target))
 			if fileType := status.Mode & unix.S_IFMT; fileType == unix.S_IFDIR || fileType == unix.S_IFREG {
 				file, err := os.Open(path)
-				if requireNoError(t, err); fileType == unix.S_IFDIR {
+				if require.NoError(t, err); fileType == unix.S_IFDIR {
 					describe(file, prefix+name+"/")
 				} else {
 					descriptions = append(descriptions, describeContent(t, file, status.Size))
@@ -47,7 +49,7 @@ func describeTree(t *testing.T, directory string) (descriptions []string) {
 		}
 	}
 	root, err := os.Open(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	describe(root, "")
 	return descriptions
 }
@@ -57,7 +59,7 @@ func describeContent(t *testing.T, file *os.File, size int64) string {
 	defer file.Close()
 	hasher, page := sha256.New(), make([]byte, 4096)
 	for offset, err := file.Seek(0, unix.SEEK_DATA); !errors.Is(err, unix.ENXIO); offset, err = file.Seek(offset+4096, unix.SEEK_DATA) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		count, _ := file.ReadAt(page, offset)
 		if slices.Max(page[:count]) != 0 {
 			hasher.Write(binary.AppendVarint(slices.Clone(page[:count]), offset))
@@ -139,11 +141,11 @@ func TestRestoreOfOddTreeIsIdenticalToItsSource(t *testing.T) {
 			}
 			source.setCache(&fileCache{chunkSize: minChunkSize << random.IntN(9)})
 			_, err := store.Capture(t.Context(), request)
-			requireNoError(t, errors.Join(err, restorer.Prepare(t.Context(), request.Version)))
+			require.NoError(t, errors.Join(err, restorer.Prepare(t.Context(), request.Version)))
 			formatCounts[restorer.prepared.format]++
 		}
 		last := Version{Sequence: 3}
-		requireNoError(t, errors.Join(restorer.Restore(t.Context(), last), store.Restore(t.Context(), testObject, last, StateTree, fresh)))
+		require.NoError(t, errors.Join(restorer.Restore(t.Context(), last), store.Restore(t.Context(), testObject, last, StateTree, fresh)))
 		requireIdenticalTree(t, prepared, source.directory)
 		requireIdenticalTree(t, fresh, source.directory)
 	}
@@ -156,10 +158,10 @@ func TestRestoreOfOddTreeIsIdenticalToItsSource(t *testing.T) {
 func captureAndRestore(t *testing.T, source *Source) (Snapshot, []byte) {
 	store, restored := NewStore(t.TempDir()), createDirectory(t)
 	snapshot := captureState(t, store, source, 1)
-	requireNoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
+	require.NoError(t, store.Restore(t.Context(), testObject, snapshot.Version, StateTree, restored))
 	requireIdenticalTree(t, restored, source.directory)
 	encoded, err := os.ReadFile(store.getVersionPath(testObject, snapshot.Version))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return snapshot, encoded
 }
 
@@ -185,9 +187,9 @@ func TestRecordHasFormatOneUnlessItNeedsTwo(t *testing.T) {
 		}
 	}
 	writeFileAt(t, join("directory/sparse"), 1<<20, []byte("end"))
-	requireNoError(t, errors.Join(os.Link(join("state"), join("directory/link")), unix.Mkfifo(join("fifo"), 0o600), os.Symlink("state", join("symlink"))))
+	require.NoError(t, errors.Join(os.Link(join("state"), join("directory/link")), unix.Mkfifo(join("fifo"), 0o600), os.Symlink("state", join("symlink"))))
 	expectMagic("UMBRAVR1")
-	requireNoError(t, errors.Join(os.Link(join("fifo"), join("directory/fifo")), os.Link(join("symlink"), join("directory/symlink"))))
+	require.NoError(t, errors.Join(os.Link(join("fifo"), join("directory/fifo")), os.Link(join("symlink"), join("directory/symlink"))))
 	expectMagic("UMBRAVR2")
 }
 
@@ -196,11 +198,11 @@ func createNestedDirectories(t *testing.T, directory, name string, depth int) *o
 	root, err := os.OpenRoot(directory)
 	for ; err == nil && depth > 0; depth-- {
 		parent := root
-		requireNoError(t, parent.Mkdir(name, 0o755))
+		require.NoError(t, parent.Mkdir(name, 0o755))
 		root, err = parent.OpenRoot(name)
 		parent.Close()
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { root.Close() })
 	return root
 }
@@ -208,10 +210,10 @@ func createNestedDirectories(t *testing.T, directory, name string, depth int) *o
 func TestLongestPathRestoresAndLongerOneIsRefused(t *testing.T) {
 	source := NewSource(createDirectory(t))
 	innermost := createNestedDirectories(t, source.directory, strings.Repeat("d", 88), 46) // 46 × 89 = 4094 bytes with separators
-	requireNoError(t, innermost.WriteFile("f", []byte("content"), 0o644))
+	require.NoError(t, innermost.WriteFile("f", []byte("content"), 0o644))
 	captureAndRestore(t, source)
 
-	requireNoError(t, innermost.Rename("f", "ff"))
+	require.NoError(t, innermost.Rename("f", "ff"))
 	_, err := NewStore(t.TempDir()).Capture(t.Context(), CaptureRequest{State: source})
 	requireErrorIs(t, err, ErrTooLarge)
 }
@@ -220,13 +222,13 @@ func TestMemoryOfCaptureAndRestoreIsIndependentOfDepth(t *testing.T) {
 	const depth, linkCount, maxBytesPerEntry = 2_000, 2_000, 8 << 10
 	source, store, restored := NewSource(createDirectory(t)), NewStore(t.TempDir()), createDirectory(t)
 	innermost := createNestedDirectories(t, source.directory, "d", depth)
-	requireNoError(t, innermost.WriteFile("file", nil, 0o644))
+	require.NoError(t, innermost.WriteFile("file", nil, 0o644))
 	for index := range linkCount {
-		requireNoError(t, innermost.Link("file", fmt.Sprint(index)))
+		require.NoError(t, innermost.Link("file", fmt.Sprint(index)))
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	requireNoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
+	require.NoError(t, store.Restore(t.Context(), testObject, captureState(t, store, source, 1).Version, StateTree, restored))
 	runtime.ReadMemStats(&after)
 	if bytesPerEntry := (after.TotalAlloc - before.TotalAlloc) / (depth + linkCount); bytesPerEntry > maxBytesPerEntry {
 		t.Errorf("allocated %d bytes for each entry, expected at most %d", bytesPerEntry, maxBytesPerEntry)
@@ -236,7 +238,7 @@ func TestMemoryOfCaptureAndRestoreIsIndependentOfDepth(t *testing.T) {
 func TestCaptureRefusesTooManyBytesOfNames(t *testing.T) {
 	source, target := NewSource(createDirectory(t)), strings.Repeat("t", 4000)
 	for index := range MaxTreeNameBytes/len(target) + 1 {
-		requireNoError(t, os.Symlink(target, filepath.Join(source.directory, fmt.Sprint(index))))
+		require.NoError(t, os.Symlink(target, filepath.Join(source.directory, fmt.Sprint(index))))
 	}
 	_, err := NewStore(t.TempDir()).Capture(t.Context(), CaptureRequest{State: source})
 	requireErrorIs(t, err, ErrTooLarge)

@@ -3,6 +3,8 @@ package checkpoint
 import (
 	"errors"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestSealRefusesPackThatDiffersOnDisk(t *testing.T) {
@@ -10,9 +12,9 @@ func TestSealRefusesPackThatDiffersOnDisk(t *testing.T) {
 	for _, chunkSize := range []int{1001, pacedRequestBytes - 1001} {
 		for damagedIndex := range chunkCount + 1 {
 			o, err := NewStore(t.TempDir()).openObject(testObject)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			p, err := o.createPack()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			p.isPaced = true
 			var expected error
 			for index := range chunkCount {
@@ -22,12 +24,12 @@ func TestSealRefusesPackThatDiffersOnDisk(t *testing.T) {
 					data[chunkSize-1], expected = ^data[chunkSize-1], ErrCorrupt
 				}
 				_, err := p.appendChunks([]chunk{written}, data)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			if err := p.seal(); !errors.Is(err, expected) {
 				t.Errorf("chunk size %d, damaged index %d: error = %v, expected %v", chunkSize, damagedIndex, err, expected)
 			}
-			requireNoError(t, o.close())
+			require.NoError(t, o.close())
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kobalt-orbital/umbra/internal/base/durable/powerloss"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // storePath has ancestors that the store must create, and make durable.
@@ -86,13 +87,13 @@ func TestPowerLossAtEverySyncKeepsAcknowledgedVersionsWhole(t *testing.T) {
 		writeFileAt(t, path, minChunkSize, generateBytes(byte(1+sequence), stateBytes-minChunkSize))
 		var err error
 		oracle.contents[request.Version], err = os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if isReceived {
 			_, err = sender.store.Capture(t.Context(), request)
-			requireNoError(t, errors.Join(err, replicate(t, sender, request.Version, cell)[0].Err))
+			require.NoError(t, errors.Join(err, replicate(t, sender, request.Version, cell)[0].Err))
 		} else {
 			_, err = store.Capture(t.Context(), request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		oracle.acknowledged[request.Version] = true
 		disk.CheckPowerLoss("after the acknowledgment of " + request.Version.String())
@@ -103,22 +104,22 @@ func TestPowerLossAtEverySyncKeepsAcknowledgedVersionsWhole(t *testing.T) {
 	storeVersion(2, true)
 	last := storeVersion(3, false)
 	maps.DeleteFunc(oracle.acknowledged, func(version Version, _ bool) bool { return version != last })
-	requireNoError(t, store.ReleaseBefore(t.Context(), testObject, last))
+	require.NoError(t, store.ReleaseBefore(t.Context(), testObject, last))
 	disk.CheckPowerLoss("after ReleaseBefore")
-	requireNoError(t, store.ReleaseState(t.Context(), testObject))
+	require.NoError(t, store.ReleaseState(t.Context(), testObject))
 	disk.CheckPowerLoss("after ReleaseState")
 	if packBytes := sumPackBytes(t, store); packBytes > minChunkSize {
 		t.Errorf("packs hold %d bytes, expected a compaction to leave only the result", packBytes)
 	}
 	storeVersion(4, false) // Only one pack has its chunks.
 	clear(oracle.acknowledged)
-	requireNoError(t, store.ReleaseObject(testObject))
+	require.NoError(t, store.ReleaseObject(testObject))
 	disk.CheckPowerLoss("after ReleaseObject")
 }
 
 func TestPowerLossKeepsLogsThatWereKept(t *testing.T) {
 	oracle, store, disk := newOracleStore(t)
-	requireNoError(t, store.KeepLogs(testObject, createSource(t, 100).directory))
+	require.NoError(t, store.KeepLogs(testObject, createSource(t, 100).directory))
 	oracle.keptLog = generateBytes(1, 100)
 	disk.CheckPowerLoss("after KeepLogs")
 }

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestReleaseBoundsSpaceAndPackCount(t *testing.T) {
@@ -17,14 +19,14 @@ func TestReleaseBoundsSpaceAndPackCount(t *testing.T) {
 		// Each pack keeps one live chunk, so only compaction can free it.
 		writeFileAt(t, filepath.Join(source.directory, "state"), int64(sequence*minChunkSize), generateBytes(byte(2+sequence), extentBytes))
 		version = captureState(t, store, source, uint64(sequence)).Version
-		requireNoError(t, store.ReleaseBefore(t.Context(), testObject, version))
+		require.NoError(t, store.ReleaseBefore(t.Context(), testObject, version))
 		packCount, packBytes := len(listFilesWithSuffix(t, store, packSuffix)), sumPackBytes(t, store)
 		if packCount > maxSmallPackCount+1 || packBytes > stateBytes*21/10 {
 			t.Fatalf("version %d is stored in %d packs of %d bytes", sequence, packCount, packBytes)
 		}
 	}
 	snapshots, err := store.ListSnapshots(testObject)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(snapshots) != 1 || snapshots[0].Version != version {
 		t.Errorf("snapshots = %v, expected only %v", snapshots, version)
 	}
@@ -34,27 +36,27 @@ func TestReleaseBoundsSpaceAndPackCount(t *testing.T) {
 func TestReleaseStateKeepsResultAndMetadata(t *testing.T) {
 	store, result, restored := NewStore(t.TempDir()), createSource(t, 100), createDirectory(t)
 	before, err := store.Capture(t.Context(), CaptureRequest{Object: testObject, State: createSource(t, 1<<20), Result: result, Metadata: []byte("m")})
-	requireNoError(t, err)
-	requireNoError(t, store.ReleaseState(t.Context(), testObject))
+	require.NoError(t, err)
+	require.NoError(t, store.ReleaseState(t.Context(), testObject))
 	after, err := store.GetSnapshot(testObject, before.Version)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if after.State.Exists() || after.Result != before.Result || string(after.Metadata) != "m" {
 		t.Errorf("snapshot = %+v, expected %+v without its state", after, before)
 	}
 	if packBytes := sumPackBytes(t, store); packBytes > 1000 {
 		t.Errorf("packs hold %d bytes, expected only the result", packBytes)
 	}
-	requireNoError(t, store.Restore(t.Context(), testObject, before.Version, ResultTree, restored))
+	require.NoError(t, store.Restore(t.Context(), testObject, before.Version, ResultTree, restored))
 	requireSameDirectory(t, restored, result.directory)
 }
 
 func TestReleaseDoesNotDisturbOpenReader(t *testing.T) {
 	store := NewStore(t.TempDir())
 	tree, err := store.openTree(testObject, captureState(t, store, createSource(t, 100_000), 1).Version, StateTree)
-	requireNoError(t, err)
-	requireNoError(t, store.ReleaseObject(testObject))
+	require.NoError(t, err)
+	require.NoError(t, store.ReleaseObject(testObject))
 	var content bytes.Buffer
-	requireNoError(t, tree.readFile(t.Context(), "state", 0, &content))
+	require.NoError(t, tree.readFile(t.Context(), "state", 0, &content))
 	tree.close()
 	if !bytes.Equal(content.Bytes(), generateBytes(1, 100_000)) {
 		t.Error("content differs")
@@ -70,7 +72,7 @@ func TestStoreIgnoresAndSweepsFilesOfInterruptedWrite(t *testing.T) {
 	writeFileAt(t, filepath.Join(store.getObjectDirectory(testObject), "123"+temporarySuffix), 0, []byte("torn"))
 	store = NewStore(store.directory)
 	version := captureState(t, store, source, 2).Version
-	requireNoError(t, store.ReleaseBefore(t.Context(), testObject, version))
+	require.NoError(t, store.ReleaseBefore(t.Context(), testObject, version))
 	if paths := listFilesWithSuffix(t, store, temporarySuffix); len(paths) != 0 {
 		t.Errorf("temporary files remain: %v", paths)
 	}
@@ -81,7 +83,7 @@ func TestScrubReportsDamageAndFetchRepairsIt(t *testing.T) {
 	overwriteAt := func(fraction float64) func(string) error {
 		return func(path string) error {
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			content[int(fraction*float64(len(content)-1))]++
 			return os.WriteFile(path, content, 0o600)
 		}
@@ -96,15 +98,15 @@ func TestScrubReportsDamageAndFetchRepairsIt(t *testing.T) {
 		for name, damage := range damages {
 			t.Run(suffix+" "+name, func(t *testing.T) {
 				cell := startCell(t, "cell", nil)
-				requireNoError(t, replicate(t, holder, version, cell)[0].Err)
-				requireNoError(t, cell.store.Scrub(t.Context(), testObject))
-				requireNoError(t, damage(slices.Min(listFilesWithSuffix(t, cell.store, suffix))))
+				require.NoError(t, replicate(t, holder, version, cell)[0].Err)
+				require.NoError(t, cell.store.Scrub(t.Context(), testObject))
+				require.NoError(t, damage(slices.Min(listFilesWithSuffix(t, cell.store, suffix))))
 
 				requireErrorIs(t, cell.store.Scrub(t.Context(), testObject), ErrCorrupt)
 				requireErrorIs(t, cell.store.Restore(t.Context(), testObject, version, StateTree, createDirectory(t)), ErrCorrupt)
 				_, err := cell.Fetch(t.Context(), holder.peer, testObject, version, 0)
-				requireNoError(t, err)
-				requireNoError(t, NewStore(cell.store.directory).Scrub(t.Context(), testObject))
+				require.NoError(t, err)
+				require.NoError(t, NewStore(cell.store.directory).Scrub(t.Context(), testObject))
 				requireRestores(t, cell.store, version, source)
 			})
 		}
@@ -114,12 +116,12 @@ func TestScrubReportsDamageAndFetchRepairsIt(t *testing.T) {
 func TestKeptLogsOutliveVersionsButNotTheObject(t *testing.T) {
 	store, source := NewStore(t.TempDir()), createSource(t, 10_000)
 	captureState(t, store, source, 1)
-	requireNoError(t, errors.Join(store.KeepLogs(testObject, source.directory), store.ReleaseAllButLogs(testObject)))
+	require.NoError(t, errors.Join(store.KeepLogs(testObject, source.directory), store.ReleaseAllButLogs(testObject)))
 	requireSameDirectory(t, store.GetLogDirectory(testObject), source.directory)
 	if names := listFilesWithSuffix(t, store, ""); len(names) != 1 {
 		t.Errorf("files = %v, expected only the logs", names)
 	}
-	requireNoError(t, store.ReleaseObject(testObject))
+	require.NoError(t, store.ReleaseObject(testObject))
 	if ids, err := store.ListObjects(); len(ids) != 0 || err != nil {
 		t.Errorf("objects = %v, error = %v, expected none", ids, err)
 	}

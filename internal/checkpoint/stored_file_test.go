@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // Each read of each operation in turn fails once, with EIO or with wrong bytes.
@@ -39,7 +41,7 @@ func TestTransientReadErrorNeverDeletesOrLosesACopy(t *testing.T) {
 		for _, isEIO := range []bool{true, false} {
 			for failingNumber := int64(1); ; failingNumber++ {
 				store := NewStore(t.TempDir())
-				requireNoError(t, os.CopyFS(store.directory, os.DirFS(template.directory)))
+				require.NoError(t, os.CopyFS(store.directory, os.DirFS(template.directory)))
 				var readCount atomic.Int64
 				store.readAt = func(file *os.File, data []byte, offset int64) (int, error) {
 					if readCount.Add(1) != failingNumber {
@@ -89,7 +91,7 @@ func TestLastingReadErrorCountsAsCorruptionAndIsRepaired(t *testing.T) {
 
 		scrubRepeatedly(false)
 		isFailing = false
-		requireNoError(t, store.Scrub(t.Context(), testObject))
+		require.NoError(t, store.Scrub(t.Context(), testObject))
 		isFailing = true
 		time.Sleep(minUnreadableTime)
 		scrubRepeatedly(false)
@@ -107,19 +109,19 @@ func TestRecordOfLaterFormatIsRefusedAndKept(t *testing.T) {
 	version := captureState(t, store, source, 2).Version
 	path := store.getVersionPath(testObject, version)
 	encoded, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	header, err := readRecordHeader(bytes.NewReader(encoded), testObject, version)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bodyOffset := recordPrefixSize + proto.Size(header)
 	header.Format = compactFormat + 1
 	later, err := encodeRecord(header, encoded[bodyOffset:])
-	requireNoError(t, errors.Join(err, os.WriteFile(path, later, 0o600)))
+	require.NoError(t, errors.Join(err, os.WriteFile(path, later, 0o600)))
 
 	err = store.ReleaseBefore(t.Context(), testObject, version)
 
 	if !errors.Is(err, errors.ErrUnsupported) || isLost(err) || !strings.Contains(err.Error(), "format=3") {
 		t.Errorf("error = %v, expected a refusal of format=3", err)
 	}
-	requireNoError(t, os.WriteFile(path, encoded, 0o600))
+	require.NoError(t, os.WriteFile(path, encoded, 0o600))
 	requireRestores(t, store, version, source)
 }

@@ -18,6 +18,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func withStallTimeout(timeout time.Duration) func(*TransportConfig) {
@@ -36,7 +38,7 @@ func TestChainSendsEachChangedByteOnce(t *testing.T) {
 		version := captureState(t, origin.store, source, uint64(sequence)).Version
 		origin.sentBytes.Store(0)
 		receipts := replicate(t, origin, version, first, second)
-		requireNoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
+		require.NoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
 		if receipts[1].Peer != "second" || receipts[1].Grant != 42 || receipts[1].BytesReceived < changedBytes {
 			t.Errorf("second receipt = %+v", receipts[1])
 		}
@@ -47,7 +49,7 @@ func TestChainSendsEachChangedByteOnce(t *testing.T) {
 	}
 	fetcher := startCell(t, "fetcher", nil)
 	snapshot, err := fetcher.Fetch(t.Context(), first.peer, testObject, Version{1, 1}, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRestores(t, fetcher.store, snapshot.Version, source)
 }
 
@@ -73,7 +75,7 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 			if err := unix.Mount("tmpfs", directory, "tmpfs", 0, "size=256k"); err != nil {
 				t.Skipf("cannot mount a small file system: %v", err)
 			}
-			t.Cleanup(func() { requireNoError(t, unix.Unmount(directory, 0)) })
+			t.Cleanup(func() { require.NoError(t, unix.Unmount(directory, 0)) })
 			return startCell(t, "faulty", nil, func(config *TransportConfig) { config.Store = NewStore(directory) })
 		}, ErrDiskFull},
 	} {
@@ -89,7 +91,7 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 				requireErrorIs(t, receipts[faultyIndex].Err, test.expected)
 				_, err := chain[faultyIndex].store.GetSnapshot(testObject, version)
 				requireErrorIs(t, err, ErrNotFound)
-				requireNoError(t, receipts[1-faultyIndex].Err)
+				require.NoError(t, receipts[1-faultyIndex].Err)
 				requireRestores(t, chain[1-faultyIndex].store, version, source)
 			})
 		}
@@ -98,12 +100,12 @@ func TestChainSkipsFailedHopAndNamesTheCause(t *testing.T) {
 
 func TestSilentPeerIsUnreachable(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0") // completes connections, and never reads
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	origin, silent := startCell(t, "origin", nil, withStallTimeout(50*time.Millisecond)), Peer{"silent", listener.Addr().String()}
 	version := captureState(t, origin.store, createSource(t, 1000), 1).Version
 	receipts, err := origin.Replicate(t.Context(), testObject, version, []Peer{silent}, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireErrorIs(t, receipts[0].Err, ErrUnreachable)
 	_, err = origin.Fetch(t.Context(), silent, testObject, version, 0)
 	requireErrorIs(t, err, ErrUnreachable)
@@ -124,7 +126,7 @@ func TestReceiverWithoutCreditGetsNoDataAndDoesNotTimeOut(t *testing.T) {
 	})
 	err := replicate(t, origin, version, target)[0].Err
 	releasing.Wait()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if sentWithoutCredit > 1000 {
 		t.Errorf("origin sent %d bytes without credit", sentWithoutCredit)
 	}
@@ -144,12 +146,12 @@ func TestReplicateReportsCorruptSource(t *testing.T) {
 
 func TestNewVersionReplacesRetainedChunkThatIsCorrupt(t *testing.T) {
 	origin, target, source := startCell(t, "origin", nil), startCell(t, "target", nil), createSource(t, 100_000)
-	requireNoError(t, replicate(t, origin, captureState(t, origin.store, source, 1).Version, target)[0].Err)
+	require.NoError(t, replicate(t, origin, captureState(t, origin.store, source, 1).Version, target)[0].Err)
 	for _, cell := range []*testCell{origin, target} {
 		writeFileAt(t, listFilesWithSuffix(t, cell.store, packSuffix)[0], 50_000, []byte("damage"))
 	}
 	version := captureState(t, origin.store, source, 2).Version
-	requireNoError(t, replicate(t, origin, version, target)[0].Err)
+	require.NoError(t, replicate(t, origin, version, target)[0].Err)
 	requireRestores(t, NewStore(target.store.directory), version, source)
 }
 
@@ -186,7 +188,7 @@ func TestLimiterHoldsWaitersAboveMaxPriority(t *testing.T) {
 		limiter.SetMaxPriority(0)
 		time.AfterFunc(time.Minute, func() { limiter.SetMaxPriority(1) })
 		for priority, expected := range []time.Duration{0, time.Minute} {
-			requireNoError(t, limiter.Wait(t.Context(), Priority(priority), 1))
+			require.NoError(t, limiter.Wait(t.Context(), Priority(priority), 1))
 			if elapsed := time.Since(startedAt); elapsed != expected {
 				t.Errorf("priority %d passed after %v, expected %v", priority, elapsed, expected)
 			}
@@ -215,12 +217,12 @@ func TestUploadResumesVerifiesAndReplicates(t *testing.T) {
 	requireErrorIs(t, err, ErrTooLarge)
 	for range 2 {
 		result, err := upload(1000, content[1000:])
-		requireNoError(t, err)
-		requireNoError(t, result.Receipts[1].Err)
+		require.NoError(t, err)
+		require.NoError(t, result.Receipts[1].Err)
 	}
 
 	tree, err := client.OpenTree(t.Context(), second.peer, testObject, Version{}, ResultTree, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer tree.Close()
 	requireErrorIs(t, tree.ReadFile("missing", 0, nil), ErrNotFound)
 	if !bytes.Equal(readRemoteFile(t, tree, ArtifactPath, 5), content[5:]) {
@@ -229,7 +231,7 @@ func TestUploadResumesVerifiesAndReplicates(t *testing.T) {
 }
 
 func readRemoteFile(t *testing.T, tree *RemoteTree, path string, offset int64) (content []byte) {
-	requireNoError(t, tree.ReadFile(path, offset, func(data []byte) error {
+	require.NoError(t, tree.ReadFile(path, offset, func(data []byte) error {
 		content = append(content, data...)
 		return nil
 	}))
@@ -238,12 +240,12 @@ func readRemoteFile(t *testing.T, tree *RemoteTree, path string, offset int64) (
 
 func TestOpenLogsReadsGrowingFilesInsideLogDirectory(t *testing.T) {
 	directory := createDirectory(t)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "..", "sibling"), nil, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "..", "sibling"), nil, 0o600))
 	cell := startCell(t, "cell", nil, func(config *TransportConfig) {
 		config.GetLogDirectory = func(ObjectID, uint64) string { return directory }
 	})
 	tree, err := cell.OpenLogs(t.Context(), cell.peer, testObject, 1, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer tree.Close()
 	for offset, text := range []string{"a", "b"} {
 		writeFileAt(t, filepath.Join(directory, "stdout"), int64(offset), []byte(text))
@@ -289,7 +291,7 @@ func TestPushesShareAConnectionUntilThePeerClosesIt(t *testing.T) {
 		}
 		writeFileAt(t, filepath.Join(source.directory, "state"), 0, generateBytes(byte(sequence), 10_000))
 		version := captureState(t, origin.store, source, uint64(sequence)).Version
-		requireNoError(t, replicate(t, origin, version, target)[0].Err)
+		require.NoError(t, replicate(t, origin, version, target)[0].Err)
 		requireRestores(t, target.store, version, source)
 		if dialCount.Load() != expectedDialCount || endedCount.Load() < int64(sequence) {
 			t.Fatalf("push %d: %d dials and %d ended transfers, expected %d dials", sequence, dialCount.Load(), endedCount.Load(), expectedDialCount)
@@ -313,7 +315,7 @@ func TestFullPoolClosesLeastRecentlyUsedConnection(t *testing.T) {
 		version := captureState(t, origin.store, createSource(t, 100), 1).Version
 		var newest *list.Element
 		for _, targetIndex := range []int{0, 1, 0, 2, 0, 1} {
-			requireNoError(t, replicate(t, origin, version, targets[targetIndex])[0].Err)
+			require.NoError(t, replicate(t, origin, version, targets[targetIndex])[0].Err)
 			// The acceptor pools its end after it has sent the receipt.
 			for previous := newest; newest == previous || newest == nil; time.Sleep(time.Millisecond) {
 				pools["acceptor"].mutex.Lock()
@@ -336,7 +338,7 @@ func TestSmallVersionTravelsInItsOffer(t *testing.T) {
 
 	receipts := replicate(t, origin, version, first, second)
 
-	requireNoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
+	require.NoError(t, errors.Join(receipts[0].Err, receipts[1].Err))
 	requireRestores(t, second.store, version, source)
 }
 
@@ -347,15 +349,15 @@ func TestPartsAddUpToTheVersionAndAreSentOnce(t *testing.T) {
 	restorer, receivedBytes := target.store.NewRestorer(testObject, StateTree, restored), []int64{}
 	send := func(version Version) {
 		receipt := replicate(t, origin, version, target)[0]
-		requireNoError(t, errors.Join(receipt.Err, restorer.Prepare(t.Context(), version)))
+		require.NoError(t, errors.Join(receipt.Err, restorer.Prepare(t.Context(), version)))
 		receivedBytes = append(receivedBytes, receipt.BytesReceived/segmentSize)
 	}
 
 	snapshot, err := origin.store.Capture(t.Context(), CaptureRequest{Object: testObject, Version: Version{1, 3}, State: source, PartCount: 3, OnPart: send})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	send(snapshot.Version)
 
-	requireNoError(t, restorer.Restore(t.Context(), snapshot.Version))
+	require.NoError(t, restorer.Restore(t.Context(), snapshot.Version))
 	requireSameDirectory(t, restored, source.directory)
 	part, err := target.store.GetSnapshot(testObject, Version{1, 1})
 	if expected := []int64{1, 2, 1}; err != nil || !slices.Equal(receivedBytes, expected) || !part.IsPart() || snapshot.IsPart() {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func reportPercentiles(b *testing.B, durations []time.Duration) {
@@ -23,7 +25,7 @@ func startBenchmarkCluster(b *testing.B) (propose func([]byte), commits chan str
 	}
 	commits = make(chan struct{}, 1024)
 	leader.machine.onEntry.Store(new(func([]byte) { commits <- struct{}{} }))
-	return func(data []byte) { requireNoError(b, leader.group.Propose(term, data)) }, commits
+	return func(data []byte) { require.NoError(b, leader.group.Propose(term, data)) }, commits
 }
 
 // BenchmarkCommitLatency proposes 400 small entries a second to three replicas.

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 const testTimeout = 30 * time.Second
@@ -63,17 +65,10 @@ func newTestCluster(t testing.TB, limits Limits, names ...string) *testCluster {
 	c := &testCluster{t: t, limits: limits, servers: map[string]*testServer{}}
 	for _, name := range names {
 		directory := filepath.Join(t.TempDir(), "group")
-		requireNoError(t, Bootstrap(vfs.Default, directory, names))
+		require.NoError(t, Bootstrap(vfs.Default, directory, names))
 		c.startServer(name, GroupConfig{Directory: directory}, machineState{})
 	}
 	return c
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitUntil(t testing.TB, description string, condition func() bool) {
@@ -115,7 +110,7 @@ func (c *testCluster) dial(ctx context.Context, from, to string) (net.Conn, erro
 // startServer starts a server, whose name must be one letter.
 func (c *testCluster) startServer(name string, config GroupConfig, state machineState) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	server := &testServer{name: name, directory: config.Directory, listener: listener, machine: &testMachine{state: state, onSnapshot: c.onSnapshot}}
 	server.host = NewHost(HostConfig{
 		Name:   name,
@@ -124,7 +119,7 @@ func (c *testCluster) startServer(name string, config GroupConfig, state machine
 	})
 	config.Durable, config.Snapshots, config.Limits = state.Applied, server.machine, c.limits
 	server.group, err = server.host.OpenGroup(config)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 
 	var workers sync.WaitGroup
 	workers.Go(func() { server.machine.run(server.group) })
@@ -135,7 +130,7 @@ func (c *testCluster) startServer(name string, config GroupConfig, state machine
 		c.mutex.Unlock()
 		// As in a crash, the connections close without a resignation.
 		server.host.cancel()
-		requireNoError(c.t, errors.Join(listener.Close(), server.host.Close()))
+		require.NoError(c.t, errors.Join(listener.Close(), server.host.Close()))
 		workers.Wait()
 	})
 	c.t.Cleanup(server.stop)

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // manualGroup runs nodes without time passing unless a test ticks them, and lets the
@@ -27,7 +29,7 @@ type manualGroup struct {
 func newManualGroup(t *testing.T, names ...string) *manualGroup {
 	g := &manualGroup{t: t, names: names, fs: vfs.NewMem(), nodes: map[string]*Node{}}
 	for _, name := range names {
-		requireNoError(t, Bootstrap(g.fs, name, names))
+		require.NoError(t, Bootstrap(g.fs, name, names))
 		g.startNode(name)
 	}
 	for range 100 {
@@ -50,7 +52,7 @@ func (g *manualGroup) startNode(name string) {
 		Name: name, FS: g.fs, Directory: name, Seed: g.startCount, Logger: slog.New(slog.DiscardHandler),
 		Clock: func() Instant { return Instant{Monotonic: g.now, WallUnixNanoseconds: int64(time.Hour + g.now)} },
 	})
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 	g.nodes[name] = node
 }
 
@@ -109,10 +111,10 @@ func TestVoteOfRestartedReplicaDoesNotCount(t *testing.T) {
 func TestLeaderDoesNotSpinOnShrunkenLog(t *testing.T) {
 	const tickCount, maxAppendCount = 30, 30
 	g := newManualGroup(t, "a", "b", "c")
-	requireNoError(t, g.fs.RemoveAll("c"))
-	requireNoError(t, Bootstrap(g.fs, "c", g.names))
+	require.NoError(t, g.fs.RemoveAll("c"))
+	require.NoError(t, Bootstrap(g.fs, "c", g.names))
 	g.startNode("c")
-	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
 	appendCount := 0
 	for range tickCount {
 		g.tickNodes()
@@ -147,7 +149,7 @@ func TestPreVoteBeforeResetIsAnswered(t *testing.T) {
 // TestCandidateWithShorterLogLosesItsTurn elects c, whose rank is second, without a tick.
 func TestCandidateWithShorterLogLosesItsTurn(t *testing.T) {
 	g := newManualGroup(t, "a", "b", "c")
-	requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
+	require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, []byte("entry")))
 	g.deliverMessages(func(message Message) bool { return message.To != "b" })
 	g.nodes["b"].ReportPeerDown("a")
 	g.nodes["c"].ReportPeerDown("a")

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.uber.org/goleak"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -54,15 +56,15 @@ func TestGroupSurvivesLeaderCrash(t *testing.T) {
 func TestReplicaRejoinsAfterDiskDamage(t *testing.T) {
 	corruptFirstSegment := func(t *testing.T, directory, _ string) {
 		segments, err := filepath.Glob(filepath.Join(directory, logDirectoryName, "*.wal"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		data, err := os.ReadFile(segments[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		data[40] ^= 1
-		requireNoError(t, os.WriteFile(segments[0], data, 0o600))
+		require.NoError(t, os.WriteFile(segments[0], data, 0o600))
 	}
-	eraseLog := func(t *testing.T, directory, _ string) { requireNoError(t, os.RemoveAll(directory)) }
+	eraseLog := func(t *testing.T, directory, _ string) { require.NoError(t, os.RemoveAll(directory)) }
 	restoreBackup := func(t *testing.T, directory, backup string) {
-		requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
+		require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(backup, directory)))
 	}
 	for name, testCase := range map[string]struct {
 		damageLog   func(t *testing.T, directory, backup string)
@@ -83,7 +85,7 @@ func TestReplicaRejoinsAfterDiskDamage(t *testing.T) {
 			victim := cluster.waitForFollower()
 			victim.stop()
 			backup, oldState := filepath.Join(t.TempDir(), "backup"), victim.machine.getState()
-			requireNoError(t, os.CopyFS(backup, os.DirFS(victim.directory)))
+			require.NoError(t, os.CopyFS(backup, os.DirFS(victim.directory)))
 			victim = cluster.restartServer(victim)
 			expected = append(expected, cluster.commitValues("new", 30)...)
 			cluster.checkValues(expected)
@@ -107,7 +109,7 @@ func TestFollowerCatchesUpOnEvictedEntries(t *testing.T) {
 		leader, _ := cluster.waitForLeader()
 		if isLeaderLogDamaged {
 			segments, err := filepath.Glob(filepath.Join(leader.directory, logDirectoryName, "*.wal"))
-			requireNoError(t, errors.Join(err, os.Truncate(segments[len(segments)/2], 0)))
+			require.NoError(t, errors.Join(err, os.Truncate(segments[len(segments)/2], 0)))
 		}
 		leader.group.update((*Node).Tick)
 
@@ -168,19 +170,19 @@ func TestGroupGrowsTransfersAndShrinks(t *testing.T) {
 	expected := cluster.commitValues("value", 20)
 	for _, name := range []string{"b", "c"} {
 		cluster.startServer(name, GroupConfig{Directory: t.TempDir()}, machineState{})
-		requireNoError(t, cluster.getServer("a").group.AddLearner(ctx, name))
-		requireNoError(t, cluster.getServer("a").group.PromoteLearner(ctx, name))
+		require.NoError(t, cluster.getServer("a").group.AddLearner(ctx, name))
+		require.NoError(t, cluster.getServer("a").group.PromoteLearner(ctx, name))
 	}
 	first := cluster.getServer("a")
 	if err := first.group.RemoveMember(ctx, "a"); !errors.Is(err, ErrInvalidMember) {
 		t.Errorf("RemoveMember(leader) error = %v, expected %v", err, ErrInvalidMember)
 	}
-	requireNoError(t, first.group.CheckRestart("a"))
-	requireNoError(t, first.group.TransferLeadership(ctx, "b"))
+	require.NoError(t, first.group.CheckRestart("a"))
+	require.NoError(t, first.group.TransferLeadership(ctx, "b"))
 	second, _ := cluster.waitForLeader()
-	requireNoError(t, second.group.RemoveMember(ctx, "a"))
+	require.NoError(t, second.group.RemoveMember(ctx, "a"))
 	waitUntil(t, "a knows of its removal", func() bool { return first.group.Status().Removed })
-	requireNoError(t, first.group.Delete())
+	require.NoError(t, first.group.Delete())
 	first.stop()
 
 	cluster.checkValues(append(expected, cluster.commitValues("last", 1)...))
@@ -207,8 +209,8 @@ func TestForcedRecoveryOverrulesFormerMembers(t *testing.T) {
 	cluster.waitForLeader()
 	for _, server := range others {
 		cluster.restartServer(server)
-		requireNoError(t, survivor.group.AddLearner(t.Context(), server.name))
-		requireNoError(t, survivor.group.PromoteLearner(t.Context(), server.name))
+		require.NoError(t, survivor.group.AddLearner(t.Context(), server.name))
+		require.NoError(t, survivor.group.PromoteLearner(t.Context(), server.name))
 	}
 	cluster.checkValues(expected)
 }
@@ -223,9 +225,9 @@ func TestHostReportsUnknownGroup(t *testing.T) {
 		return local, nil
 	}})
 	defer sender.Close()
-	requireNoError(t, Bootstrap(sender.config.FS, "group", []string{"a", "b"}))
+	require.NoError(t, Bootstrap(sender.config.FS, "group", []string{"a", "b"}))
 	_, err := sender.OpenGroup(GroupConfig{ID: 7, Directory: "group"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	if id := <-unknownGroups; id != 7 {
 		t.Errorf("OnUnknownGroup received group %d, expected 7", id)
@@ -242,7 +244,7 @@ func TestBootstrapRefusesBadInput(t *testing.T) {
 			t.Errorf("Bootstrap(%q) error = %v, expected %v", invalid, err, ErrInvalidMember)
 		}
 	}
-	requireNoError(t, Bootstrap(fs, "group", voters))
+	require.NoError(t, Bootstrap(fs, "group", voters))
 	if err := Bootstrap(fs, "group", voters); !errors.Is(err, ErrAlreadyExists) {
 		t.Errorf("second Bootstrap error = %v, expected %v", err, ErrAlreadyExists)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
 )
@@ -15,14 +16,14 @@ import (
 func TestLogWithoutCommittedEntriesIsSetAside(t *testing.T) {
 	for lastIndex, expectedLastIndex := range map[uint64]uint64{1: 0, 2: 2} {
 		g := &manualGroup{t: t, fs: vfs.NewMem(), nodes: map[string]*Node{}}
-		requireNoError(t, Bootstrap(g.fs, "a", []string{"a", "b", "c"}))
+		require.NoError(t, Bootstrap(g.fs, "a", []string{"a", "b", "c"}))
 		g.startNode("a")
 		records := []wal.Record{{Type: recordState, Payload: &consensuspb.State{Term: 2, Commit: 2}}}
 		if lastIndex == 2 {
 			records = append(records, wal.Record{Type: recordEntry, Payload: &raftpb.Entry{Index: new(lastIndex), Term: new(uint64(2))}})
 		}
 		_, err := g.nodes["a"].storage.log.Append(records)
-		requireNoError(t, err)
+		require.NoError(t, err)
 
 		g.startNode("a")
 

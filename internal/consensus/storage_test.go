@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestCatchUpReadsWithinTheBudgetOfEachTick(t *testing.T) {
@@ -11,7 +13,7 @@ func TestCatchUpReadsWithinTheBudgetOfEachTick(t *testing.T) {
 	leader := g.nodes["a"]
 	leader.config.Limits.CachedBytes = 1
 	for range entryCount {
-		requireNoError(t, leader.Propose(leader.Status().Term, make([]byte, entryBytes)))
+		require.NoError(t, leader.Propose(leader.Status().Term, make([]byte, entryBytes)))
 		g.deliverMessages(func(message Message) bool { return message.To != "c" })
 	}
 	g.held = nil
@@ -35,7 +37,7 @@ func TestFollowerWithUntakenEventsCanCampaign(t *testing.T) {
 	g := newManualGroup(t, "a", "b", "c")
 	g.stalledName, g.nodes["b"].config.Limits.CachedBytes = "b", 1
 	for range 4 {
-		requireNoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, make([]byte, maxReadBackBytesPerTick)))
+		require.NoError(t, g.nodes["a"].Propose(g.nodes["a"].Status().Term, make([]byte, maxReadBackBytesPerTick)))
 		g.deliverMessages(func(Message) bool { return true })
 	}
 	g.tickNodes()
@@ -55,7 +57,7 @@ func TestLeaderKeepsOnlyTheLogAfterASnapshot(t *testing.T) {
 	leader.config.Limits.RetainedBytes, leader.config.Limits.SegmentBytes = 1, 1
 	commitEntries := func() {
 		for range 10 {
-			requireNoError(t, leader.Propose(leader.Status().Term, []byte("value")))
+			require.NoError(t, leader.Propose(leader.Status().Term, []byte("value")))
 			g.deliverMessages(func(message Message) bool { return message.To != "c" })
 		}
 		leader.ReportDurable(leader.delivered.Index)
@@ -63,7 +65,7 @@ func TestLeaderKeepsOnlyTheLogAfterASnapshot(t *testing.T) {
 	}
 	commitEntries()
 	expectedBase := leader.delivered
-	requireNoError(t, g.fs.RemoveAll("c"))
+	require.NoError(t, g.fs.RemoveAll("c"))
 	g.held = nil
 	g.startNode("c")
 	for range 3 * pingInterval / TickInterval {

@@ -3,6 +3,8 @@ package consensus
 import (
 	"errors"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // TestRedundancyIsNotReducedOnOldAnswers has c fail in a way that the leader cannot have
@@ -18,7 +20,7 @@ func TestRedundancyIsNotReducedOnOldAnswers(t *testing.T) {
 		for failure, expectedErr := range map[string]error{"none": nil, "silence": ErrUnsafe, "empty disk": ErrUnsafe} {
 			g := newManualGroup(t, "a", "b", "c")
 			if failure == "empty disk" {
-				requireNoError(t, g.fs.RemoveAll("c"))
+				require.NoError(t, g.fs.RemoveAll("c"))
 				g.startNode("c")
 			}
 			leader := g.nodes["a"]

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // zeroSnapshot writes size zeros, and then returns err.
@@ -44,7 +46,7 @@ func TestSnapshotStreamDistinguishesTruncationFromEnd(t *testing.T) {
 		host := NewHost(HostConfig{Name: "b", Dial: func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }})
 		receiver := &Group{host: host, config: GroupConfig{Snapshots: store}, node: nodes["b"], ctx: t.Context()}
 		offer, err := nodes["a"].BeginSnapshot("b", nodes["a"].delivered)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		local, remote := net.Pipe()
 		go func() {
 			defer local.Close()
@@ -53,12 +55,12 @@ func TestSnapshotStreamDistinguishesTruncationFromEnd(t *testing.T) {
 
 		reader := &messageReader{source: bufio.NewReader(remote), from: "a", to: "b"}
 		offer, err = reader.readMessage()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		err = receiver.receiveSnapshot(remote, reader.source, offer)
 
 		if !errors.Is(err, expectedErr) || err == nil && store.byteCount != size {
 			t.Errorf("receiveSnapshot staged %d of %d bytes with error %v, expected error %v", store.byteCount, size, err, expectedErr)
 		}
-		requireNoError(t, host.Close())
+		require.NoError(t, host.Close())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 )
 
@@ -22,7 +23,7 @@ func FuzzReadMessage(f *testing.F) {
 		{Header: &consensuspb.Header{}, Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: []byte("data")}}}},
 	} {
 		encoded, err := appendMessage(nil, message)
-		requireNoError(f, err)
+		require.NoError(f, err)
 		f.Add(encoded)
 	}
 	f.Add([]byte("\xff\xff\xff\xff\xff\xff\xff\xff"))
@@ -32,7 +33,7 @@ func FuzzReadMessage(f *testing.F) {
 			return
 		}
 		encoded, err := appendMessage(nil, expected)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, err := decodeMessage(encoded)
 		if err != nil || !proto.Equal(actual.Header, expected.Header) || !proto.Equal(actual.Raft, expected.Raft) {
 			t.Errorf("round trip = %v, %v; expected %v", actual, err, expected)

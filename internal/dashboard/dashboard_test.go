@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/dashboard"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
@@ -212,7 +213,7 @@ func TestSlowRenewalDoesNotHoldViewers(t *testing.T) {
 		}
 		return listCells(ctx, request)
 	})
-	clustertest.WaitUntil(t, "a viewer is served during a renewal", func() bool {
+	require.WaitUntil(t, "a viewer is served during a renewal", func() bool {
 		recorder := httptest.NewRecorder()
 		if handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, dashboard.FleetPath, nil)); !strings.Contains(recorder.Body.String(), "p0-c0") {
 			t.Fatalf("response = %q, expected the first summary", recorder.Body)

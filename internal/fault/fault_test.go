@@ -12,41 +12,36 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
 
 // newConnPair returns a wrapped connection and its unwrapped peer.
 func newConnPair(t *testing.T, injector *Injector) (local, remote net.Conn) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer socket.Close()
 	local, err = injector.DialContext(t.Context(), "tcp", socket.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	remote, err = socket.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { injector.Close(); local.Close(); remote.Close() })
 	return local, remote
 }
 
 func expectReadTimeout(t *testing.T, conn net.Conn) {
 	t.Helper()
-	requireNoError(t, conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
+	require.NoError(t, conn.SetReadDeadline(time.Now().Add(50*time.Millisecond)))
 	if _, err := conn.Read(make([]byte, 8)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("Read error = %v, expected a timeout", err)
 	}
-	requireNoError(t, conn.SetReadDeadline(time.Time{}))
+	require.NoError(t, conn.SetReadDeadline(time.Time{}))
 }
 
 func expectText(t *testing.T, writer, reader net.Conn, expected string, beforeRead func()) {
 	t.Helper()
 	_, err := io.WriteString(writer, expected)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	beforeRead()
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(reader, actual); err != nil || string(actual) != expected {
@@ -69,7 +64,7 @@ func TestIsolationHidesClose(t *testing.T) {
 	injector := NewInjector()
 	local, remote := newConnPair(t, injector)
 	injector.SetState(State{BlockInbound: true, BlockOutbound: true})
-	requireNoError(t, local.Close())
+	require.NoError(t, local.Close())
 	expectReadTimeout(t, remote)
 	injector.SetState(State{})
 	if _, err := remote.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
@@ -86,10 +81,10 @@ func TestReachableHostIsNotIsolated(t *testing.T) {
 
 func newControlledInjector(t *testing.T) (*Injector, Controller) {
 	directory := filepath.Join(t.TempDir(), strings.Repeat("d", 200))
-	requireNoError(t, os.Mkdir(directory, 0o700))
+	require.NoError(t, os.Mkdir(directory, 0o700))
 	controller := Controller{SocketPath: filepath.Join(directory, "fault.sock")}
 	injector, err := Listen(controller.SocketPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { injector.Close() })
 	return injector, controller
 }
@@ -97,9 +92,9 @@ func newControlledInjector(t *testing.T) (*Injector, Controller) {
 func TestControllerSetsClockAndDiskThroughLongSocketPath(t *testing.T) {
 	injector, controller := newControlledInjector(t)
 	file, err := injector.WrapFS(vfs.NewMem()).Create("log", vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const syncDelay = 30 * time.Millisecond
-	requireNoError(t, controller.SetState(t.Context(), State{ClockOffset: time.Hour, DiskFull: true, SyncDelay: syncDelay}))
+	require.NoError(t, controller.SetState(t.Context(), State{ClockOffset: time.Hour, DiskFull: true, SyncDelay: syncDelay}))
 
 	if offset := time.Until(injector.Now()); offset < 59*time.Minute {
 		t.Errorf("clock offset = %v, expected 1h", offset)
@@ -108,7 +103,7 @@ func TestControllerSetsClockAndDiskThroughLongSocketPath(t *testing.T) {
 		t.Errorf("Write error = %v, expected ENOSPC", err)
 	}
 	start := time.Now()
-	requireNoError(t, file.SyncData())
+	require.NoError(t, file.SyncData())
 	if elapsed := time.Since(start); elapsed < syncDelay {
 		t.Errorf("SyncData took %v, expected at least %v", elapsed, syncDelay)
 	}
@@ -117,7 +112,7 @@ func TestControllerSetsClockAndDiskThroughLongSocketPath(t *testing.T) {
 func TestBreakpointHoldsUntilRelease(t *testing.T) {
 	injector, controller := newControlledInjector(t)
 	breakpoint, err := controller.SetBreakpoint(t.Context(), PointPaused)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := Move{SourceCell: "p0-c0", TargetCell: "p1-c0"}
 	passed := make(chan struct{})
 	go func() {

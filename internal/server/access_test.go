@@ -27,11 +27,11 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 )
@@ -61,21 +61,21 @@ type testCaller struct {
 }
 
 func (c *testCluster) newCaller(role string) testCaller {
-	caller, tlsConfig := testCaller{address: c.nodes["s0"].address}, requireValue(c.config.LoadTLS())
+	caller, tlsConfig := testCaller{address: c.nodes["s0"].address}, require.Value(c.config.LoadTLS())
 	switch role {
 	case "anonymous":
 	case "join":
-		caller.token = requireValue(c.operator.Cluster.CreateJoinToken(c.t.Context(), &umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"})).Token
+		caller.token = require.Value(c.operator.Cluster.CreateJoinToken(c.t.Context(), &umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"})).Token
 	case "server", "agent", "hardware":
 		identity := pki.Identity{Role: pki.Role(role), Name: "node"}
 		if role == "agent" {
 			identity.Cells = []string{"p0-c0"}
 		}
-		tlsConfig = requireValue(c.secrets.IssueCredentials(c.t.TempDir(), identity)).NewClientConfig(pki.ExpectRole(pki.RoleServer))
+		tlsConfig = require.Value(c.secrets.IssueCredentials(c.t.TempDir(), identity)).NewClientConfig(pki.ExpectRole(pki.RoleServer))
 	default:
-		caller.token = requireValue(c.secrets.IssueToken(auth.Role(role), "holder"))
+		caller.token = require.Value(c.secrets.IssueToken(auth.Role(role), "holder"))
 	}
-	caller.connection = requireValue(grpc.NewClient(caller.address, client.NewDialOptions(tlsConfig)...))
+	caller.connection = require.Value(grpc.NewClient(caller.address, client.NewDialOptions(tlsConfig)...))
 	c.t.Cleanup(func() { caller.connection.Close() })
 	caller.httpClient = newHTTPClient(c.t, tlsConfig, true, true)
 	return caller
@@ -93,7 +93,7 @@ func newHTTPClient(t *testing.T, config *tls.Config, offersHTTP1, offersHTTP2 bo
 func (c testCaller) callGRPC(ctx context.Context, method string) *status.Status {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stream := requireValue(c.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, client.NewTokenOption(c.token)))
+	stream := require.Value(c.connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method, client.NewTokenOption(c.token)))
 	// A refusal may end the stream before these; RecvMsg then reports it.
 	_, _ = stream.SendMsg(&emptypb.Empty{}), stream.CloseSend()
 	if err := stream.RecvMsg(&emptypb.Empty{}); !errors.Is(err, io.EOF) {
@@ -103,19 +103,19 @@ func (c testCaller) callGRPC(ctx context.Context, method string) *status.Status 
 }
 
 func (c testCaller) sendHTTP(ctx context.Context, verb, path, contentType, body string) *http.Response {
-	request := requireValue(http.NewRequestWithContext(ctx, verb, "https://"+c.address+path, strings.NewReader(body)))
+	request := require.Value(http.NewRequestWithContext(ctx, verb, "https://"+c.address+path, strings.NewReader(body)))
 	request.Header.Set("Content-Type", contentType)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}
-	return requireValue(c.httpClient.Do(request))
+	return require.Value(c.httpClient.Do(request))
 }
 
 // readEnvelope returns the next message of a Connect stream.
 func readEnvelope(body io.Reader) string {
 	var header [5]byte
-	requireValue(io.ReadFull(body, header[:]))
-	return string(requireValue(io.ReadAll(io.LimitReader(body, int64(binary.BigEndian.Uint32(header[1:]))))))
+	require.Value(io.ReadFull(body, header[:]))
+	return string(require.Value(io.ReadAll(io.LimitReader(body, int64(binary.BigEndian.Uint32(header[1:]))))))
 }
 
 // callJSON sends one message, and returns the first answer.
@@ -127,7 +127,7 @@ func (c testCaller) callJSON(ctx context.Context, method string, isStream bool, 
 	}
 	response := c.sendHTTP(ctx, http.MethodPost, method, "application/json", message)
 	defer response.Body.Close()
-	return string(requireValue(io.ReadAll(response.Body)))
+	return string(require.Value(io.ReadAll(response.Body)))
 }
 
 func TestEveryMethodRefusesEveryOtherRole(t *testing.T) {
@@ -165,8 +165,8 @@ func TestEveryMethodRefusesEveryOtherRole(t *testing.T) {
 func TestTenantSeesOnlyItsOwnTasks(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
-	requireValue(c.tenant.Submit(ctx, "private", newTestSpec(10)))
-	other := c.operator.WithToken(requireValue(c.secrets.IssueToken(auth.RoleTenant, "korin")))
+	require.Value(c.tenant.Submit(ctx, "private", newTestSpec(10)))
+	other := c.operator.WithToken(require.Value(c.secrets.IssueToken(auth.RoleTenant, "korin")))
 	requireCode(t, codes.NotFound, getError(other.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "private"})))
 	for _, err := range []error{
 		getError(other.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: "private", Spec: newTestSpec(10)})),
@@ -175,7 +175,7 @@ func TestTenantSeesOnlyItsOwnTasks(t *testing.T) {
 		getError(other.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{Filter: &umbrav1.TaskFilter{Tenant: testTenant}})),
 		getError(other.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{Tenant: testTenant})),
 		getError(other.Wait(ctx, testTenant, "private", nil)),
-		getError(requireValue(other.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{IncludeCells: true})).Recv()),
+		getError(require.Value(other.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{IncludeCells: true})).Recv()),
 	} {
 		requireCode(t, codes.PermissionDenied, err)
 	}
@@ -187,11 +187,11 @@ func TestTenantSeesOnlyItsOwnTasks(t *testing.T) {
 func TestRevocationEndsStreamsAndReachesAServerThatWasDown(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
-	created := requireValue(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: "leaky"}))
+	created := require.Value(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: "leaky"}))
 	c.killServer("s2")
 	var watchErr error
 	for _, watchErr = range c.operator.WithToken(created.Token).Watch(ctx, &umbrav1.WatchTasksRequest{}) {
-		requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: created.Info.Id}))
+		require.Value(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: created.Info.Id}))
 	}
 	requireCode(t, codes.Unauthenticated, watchErr)
 	if listed := collectAll(c.operator.ListTokens(ctx, "leaky")); len(listed) != 1 || !listed[0].Revoked {
@@ -200,7 +200,7 @@ func TestRevocationEndsStreamsAndReachesAServerThatWasDown(t *testing.T) {
 	// With one of three servers down, a restarted one has no quorum, and must learn from its peer.
 	c.killServer("s1")
 	c.startServer("s2")
-	clustertest.WaitUntil(t, "s2 refuses the token", func() bool {
+	require.WaitUntil(t, "s2 refuses the token", func() bool {
 		_, err := umbrav1.NewTokenServiceClient(c.operator.Connection(2)).GetIdentity(ctx, &umbrav1.GetIdentityRequest{}, client.NewTokenOption(created.Token))
 		return status.Code(err) == codes.Unauthenticated
 	})
@@ -210,17 +210,17 @@ func TestJoinTokenWorksOnceAndExpires(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	request := &umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"}
-	token := requireValue(c.operator.Cluster.CreateJoinToken(ctx, request)).Token
+	token := require.Value(c.operator.Cluster.CreateJoinToken(ctx, request)).Token
 	if _, err := enroll.Join(ctx, token, c.directory); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Fatalf("error = %v, expected a refusal of the directory", err)
 	}
-	credentials := requireValue(enroll.Join(ctx, token+"\r\n", t.TempDir()))
+	credentials := require.Value(enroll.Join(ctx, token+"\r\n", t.TempDir()))
 	requireCode(t, codes.FailedPrecondition, getError(enroll.Join(ctx, token, t.TempDir())))
 
 	dial := (&net.Dialer{}).DialContext
 	requireCode(t, codes.OK, enroll.Renew(ctx, credentials, dial))
 	peer := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: request.Role, Name: "p0-c1"}, t.TempDir())
-	requireValue(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: request.Role, Name: request.Name}))
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: request.Role, Name: request.Name}))
 	requireCode(t, codes.Unauthenticated, enroll.Renew(ctx, credentials, dial))
 	if err := enroll.Renew(ctx, peer, dial); err != nil || peer.Bundle().RevokedNodes["agent/p0-c0"] <= credentials.Identity().Generation {
 		t.Errorf("error = %v, revocations = %v, expected the peer to learn of the revocation", err, peer.Bundle().RevokedNodes)
@@ -228,8 +228,8 @@ func TestJoinTokenWorksOnceAndExpires(t *testing.T) {
 	requireCode(t, codes.OK, enroll.Renew(ctx, c.joinNode(request, t.TempDir()), dial))
 
 	request.Lifetime = durationpb.New(time.Millisecond)
-	expiring := requireValue(c.operator.Cluster.CreateJoinToken(ctx, request))
-	clustertest.WaitUntil(t, "the token expires", func() bool {
+	expiring := require.Value(c.operator.Cluster.CreateJoinToken(ctx, request))
+	require.WaitUntil(t, "the token expires", func() bool {
 		return c.nodes["s0"].server.readLedgerTime().Sub(expiring.ExpiresAt.AsTime()) > time.Second
 	})
 	requireCode(t, codes.Unauthenticated, getError(enroll.Join(ctx, expiring.Token, t.TempDir())))
@@ -238,14 +238,14 @@ func TestJoinTokenWorksOnceAndExpires(t *testing.T) {
 func TestAgentActsOnlyForItsOwnCells(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, provision.Options{})
-	stream := requireValue(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(t.Context()))
+	stream := require.Value(agentpb.NewAgentServiceClient(c.newCaller("agent").connection).OpenSession(t.Context()))
 	requireCode(t, codes.OK, stream.Send(&agentpb.SessionRequest{Registrations: []*ledgerpb.Registration{{Cell: "p0-c1", Platform: "p0", Agent: &ledgerpb.Agent{}}}}))
 	for {
 		response, err := stream.Recv()
 		if len(response.GetUpdates()) > 0 {
 			t.Fatalf("the agent of p0-c0 received %v", response.Updates)
 		}
-		if status.Code(err) == codes.PermissionDenied || len(requireValue(response, err).Refusals) > 0 {
+		if status.Code(err) == codes.PermissionDenied || len(require.Value(response, err).Refusals) > 0 {
 			break
 		}
 	}
@@ -259,7 +259,7 @@ func TestJSONWorksWithEveryALPNOffer(t *testing.T) {
 	const valid = `{"requestId": "j", "spec": {"powerWatts": 1e6, "duration": "600s", "deadline": "2000-01-01T00:00:00Z", "synthetic": {}}}`
 	caller := c.newCaller("tenant")
 	for offer, version := range map[string]int{"http/1.1": 1, "h2 http/1.1": 2, "h2": 2} {
-		caller.httpClient = newHTTPClient(t, requireValue(c.config.LoadTLS()), offer != "h2", version == 2)
+		caller.httpClient = newHTTPClient(t, require.Value(c.config.LoadTLS()), offer != "h2", version == 2)
 		for _, test := range []struct{ body, expected string }{
 			{valid, `"OUTCOME_REJECTED"`},
 			{strings.Replace(valid, "600s", "601s", 1), `"already_exists"`},
@@ -268,7 +268,7 @@ func TestJSONWorksWithEveryALPNOffer(t *testing.T) {
 			{strings.Repeat(" ", gateway.MaxRequestBytes+1), `"resource_exhausted"`},
 		} {
 			response := caller.sendHTTP(t.Context(), http.MethodPost, submitPath, "application/json", test.body)
-			answer := requireValue(io.ReadAll(response.Body))
+			answer := require.Value(io.ReadAll(response.Body))
 			if response.Body.Close(); response.ProtoMajor != version || !bytes.Contains(answer, []byte(test.expected)) {
 				t.Errorf("%s: answer = %s, expected HTTP/%d and %s", response.Proto, answer, version, test.expected)
 			}
@@ -290,7 +290,7 @@ func TestEveryTenantMethodRefusesAnotherTenantsName(t *testing.T) {
 			if allowed := cmp.Or(allowedRoles[path], allowedRoles["/"+service+"/"]); allowed == everyone || allowed&roleTenant == 0 || method.Name == "GetIdentity" || method.Name == "GetRoutes" {
 				continue
 			}
-			descriptor := requireValue(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name))).(protoreflect.MethodDescriptor)
+			descriptor := require.Value(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(service + "." + method.Name))).(protoreflect.MethodDescriptor)
 			body := fmt.Sprintf(`{"tenant": %q}`, testTenant)
 			if fields := descriptor.Input().Fields(); fields.ByName("filter") != nil {
 				body = `{"filter": ` + body + `}`

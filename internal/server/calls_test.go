@@ -14,13 +14,14 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 // recordAttempt runs call with an operator's client, and returns a function that delivers its first attempt again.
 func (c *testCluster) recordAttempt(call func(operator *client.Client)) (deliver func() (proto.Message, error)) {
 	attempts := make(chan func() (proto.Message, error), 1)
-	operator := requireValue(client.New(c.config, client.Options{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(
+	operator := require.Value(client.New(c.config, client.Options{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(
 		func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 			delayedResponse := proto.Clone(response.(proto.Message))
 			select {
@@ -44,48 +45,48 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 
 	t.Run("DrainCell", func(t *testing.T) {
 		deliver := c.recordAttempt(func(operator *client.Client) {
-			requireValue(operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p0-c0"}))
+			require.Value(operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p0-c0"}))
 		})
-		requireValue(c.operator.Fleet.RestoreCell(ctx, &umbrav1.RestoreCellRequest{Cell: "p0-c0"}))
-		requireValue(deliver())
+		require.Value(c.operator.Fleet.RestoreCell(ctx, &umbrav1.RestoreCellRequest{Cell: "p0-c0"}))
+		require.Value(deliver())
 		c.requireDraining(t, "p0-c0", false)
 	})
 	t.Run("DrainPlatform over JSON", func(t *testing.T) {
-		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: requireValue(c.config.LoadTLS()), DisableKeepAlives: true}}
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: require.Value(c.config.LoadTLS()), DisableKeepAlives: true}}
 		for _, isFirstAttempt := range []bool{true, false} {
 			url := fmt.Sprintf("https://%s%s", c.nodes["s0"].address, umbrav1.ClusterService_DrainPlatform_FullMethodName)
-			request := requireValue(http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"platform": "p1"}`)))
+			request := require.Value(http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(`{"platform": "p1"}`)))
 			request.Header = http.Header{"Authorization": {"Bearer " + c.config.SelectToken("")}, "Content-Type": {"application/json"}, "Idempotency-Key": {"drain-1"}}
 			response, err := httpClient.Do(request)
 			requireCode(t, codes.OK, err)
 			response.Body.Close()
 			c.requireDraining(t, "p1-c0", isFirstAttempt)
 			c.requireDraining(t, "p1-c1", isFirstAttempt)
-			requireValue(c.operator.Cluster.DrainPlatform(ctx, &umbrav1.DrainPlatformRequest{Platform: "p1", Restore: true}))
+			require.Value(c.operator.Cluster.DrainPlatform(ctx, &umbrav1.DrainPlatformRequest{Platform: "p1", Restore: true}))
 		}
 	})
 	t.Run("UpdatePolicy", func(t *testing.T) {
 		setPaused := func(operator *client.Client, isPaused bool) {
-			requireValue(operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{AdmissionPaused: &isPaused}}))
+			require.Value(operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{AdmissionPaused: &isPaused}}))
 		}
 		deliver := c.recordAttempt(func(operator *client.Client) { setPaused(operator, true) })
 		setPaused(c.operator, false)
-		requireValue(deliver())
+		require.Value(deliver())
 		for shard := range uint32(2) {
-			if requireValue(c.nodes["s0"].server.readPolicy(ctx, shard)).AdmissionPaused {
+			if require.Value(c.nodes["s0"].server.readPolicy(ctx, shard)).AdmissionPaused {
 				t.Errorf("admission_paused of shard %d = true, expected false", shard)
 			}
 		}
 	})
 	t.Run("SetQuota that changed nothing", func(t *testing.T) {
 		setWeight := func(operator *client.Client, weight int64) {
-			requireValue(operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{Weight: weight}}))
+			require.Value(operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: testTenant, Quota: &umbrav1.Quota{Weight: weight}}))
 		}
 		setWeight(c.operator, 2)
 		deliver := c.recordAttempt(func(operator *client.Client) { setWeight(operator, 2) })
 		setWeight(c.operator, 3)
-		requireValue(deliver())
-		for shard, position := range requireValue(c.nodes["s0"].server.readAccounts(ctx, testTenant, 2)) {
+		require.Value(deliver())
+		for shard, position := range require.Value(c.nodes["s0"].server.readAccounts(ctx, testTenant, 2)) {
 			if position.share.Weight != 3 {
 				t.Errorf("weight on shard %d = %d, expected 3", shard, position.share.Weight)
 			}
@@ -93,13 +94,13 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 	})
 	t.Run("AddPlatform that succeeded, and one that was refused", func(t *testing.T) {
 		deliverAccepted := c.recordAttempt(func(operator *client.Client) {
-			requireValue(operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p9", Shard: new(uint32(0))}))
+			require.Value(operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p9", Shard: new(uint32(0))}))
 		})
 		deliverRefused := c.recordAttempt(func(operator *client.Client) {
 			requireCode(t, codes.AlreadyExists, getError(operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p9", Shard: new(uint32(1))})))
 		})
-		requireValue(c.operator.Cluster.RetirePlatform(ctx, &umbrav1.RetirePlatformRequest{Platform: "p9"}))
-		requireValue(deliverAccepted())
+		require.Value(c.operator.Cluster.RetirePlatform(ctx, &umbrav1.RetirePlatformRequest{Platform: "p9"}))
+		require.Value(deliverAccepted())
 		requireCode(t, codes.AlreadyExists, getError(deliverRefused()))
 		for name, node := range c.nodes {
 			if shard, exists := node.server.loadView().Platforms["p9"]; exists {
@@ -110,10 +111,10 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 	t.Run("TransferLeadership", func(t *testing.T) {
 		c.waitForStatus("shard 0 has converged", func(cluster *umbrav1.GetClusterResponse) bool { return cluster.Shards[0].Converged })
 		deliver := c.recordAttempt(func(operator *client.Client) {
-			requireValue(operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s1"}))
+			require.Value(operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s1"}))
 		})
-		requireValue(c.operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s2"}))
-		requireValue(deliver())
+		require.Value(c.operator.Cluster.TransferLeadership(ctx, &umbrav1.TransferLeadershipRequest{Server: "s2"}))
+		require.Value(deliver())
 		if leader := c.waitForLeader(0); leader != "s2" {
 			t.Errorf("leader = %s, expected s2", leader)
 		}
@@ -121,12 +122,12 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 	t.Run("CreateToken", func(t *testing.T) {
 		var created *umbrav1.CreateTokenResponse
 		deliver := c.recordAttempt(func(operator *client.Client) {
-			created = requireValue(operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR}))
+			created = require.Value(operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR}))
 		})
-		if repeated := requireValue(deliver()); !proto.Equal(repeated, created) {
+		if repeated := require.Value(deliver()); !proto.Equal(repeated, created) {
 			t.Errorf("repeated response = %v, expected %v", repeated, created)
 		}
-		tokens := requireValue(c.operator.Tokens.ListTokens(ctx, &umbrav1.ListTokensRequest{})).Tokens
+		tokens := require.Value(c.operator.Tokens.ListTokens(ctx, &umbrav1.ListTokensRequest{})).Tokens
 		if tokens = slices.DeleteFunc(tokens, func(info *umbrav1.TokenInfo) bool { return info.Role != umbrav1.Role_ROLE_MONITOR }); len(tokens) != 1 {
 			t.Errorf("monitor tokens = %v, expected one", tokens)
 		}
@@ -158,14 +159,14 @@ func TestDelayedCancelSparesATaskThatWasSubmittedLater(t *testing.T) {
 		deliver := c.recordAttempt(func(operator *client.Client) {
 			requireCode(t, codes.NotFound, getError(operator.Tasks.CancelTask(ctx, request)))
 		})
-		requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(10, fmt.Sprint("p", index))))
+		require.Value(c.tenant.Submit(ctx, requestID, newTestSpec(10, fmt.Sprint("p", index))))
 
 		requireCode(t, codes.NotFound, getError(deliver()))
 
-		if task := requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})).Task; client.IsFinished(task.State) {
+		if task := require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})).Task; client.IsFinished(task.State) {
 			t.Errorf("state of %s = %s, expected it to be unfinished", requestID, task.State)
 		}
-		if task := requireValue(c.operator.Tasks.CancelTask(ctx, request)).Task; task.State != umbrav1.TaskState_TASK_STATE_CANCELLED {
+		if task := require.Value(c.operator.Tasks.CancelTask(ctx, request)).Task; task.State != umbrav1.TaskState_TASK_STATE_CANCELLED {
 			t.Errorf("state of %s after a new call = %s, expected cancelled", requestID, task.State)
 		}
 	}

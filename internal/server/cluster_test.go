@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 func (c *testCluster) checkRestart(name string) error {
@@ -25,7 +25,7 @@ func (c *testCluster) checkRestart(name string) error {
 
 func (c *testCluster) restartEachServer() {
 	for name, node := range c.nodes {
-		clustertest.WaitUntil(c.t, "it is safe to restart "+name, func() bool { return c.checkRestart(name) == nil })
+		require.WaitUntil(c.t, "it is safe to restart "+name, func() bool { return c.checkRestart(name) == nil })
 		requireCode(c.t, codes.OK, node.server.Shutdown())
 		c.startServer(name)
 		c.waitUntilReady()
@@ -45,10 +45,10 @@ func TestWipedServerRejoinsAndRestartCheckProtectsQuorum(t *testing.T) {
 	c := startTestCluster(t, 3, provision.Options{})
 	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
 	c.destroyServer("s0")
-	clustertest.WaitUntil(t, "s1 is needed for the quorum", func() bool { return status.Code(c.checkRestart("s1")) == codes.FailedPrecondition })
+	require.WaitUntil(t, "s1 is needed for the quorum", func() bool { return status.Code(c.checkRestart("s1")) == codes.FailedPrecondition })
 	c.startServer("s0")
 	c.waitForStatus("s0 has caught up", func(cluster *umbrav1.GetClusterResponse) bool { return cluster.Shards[0].Converged })
-	clustertest.WaitUntil(t, "s0 leads", func() bool {
+	require.WaitUntil(t, "s0 leads", func() bool {
 		_, err := c.operator.Cluster.TransferLeadership(t.Context(), &umbrav1.TransferLeadershipRequest{Server: "s0"})
 		return err == nil && c.waitForLeader(0) == "s0"
 	})
@@ -79,7 +79,7 @@ func TestDeadServerAndLeaderAreReplacedUnderLoad(t *testing.T) {
 func TestForcedRecoveryKeepsTheSurvivorsDecisions(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
-	before := requireValue(c.tenant.Submit(ctx, "before", newTestSpec(10)))
+	before := require.Value(c.tenant.Submit(ctx, "before", newTestSpec(10)))
 	survivor := c.waitForLeader(0)
 	for name := range c.nodes {
 		if c.killServer(name); name != survivor {
@@ -88,7 +88,7 @@ func TestForcedRecoveryKeepsTheSurvivorsDecisions(t *testing.T) {
 	}
 	requireCode(t, codes.OK, RecoverShard(ctx, c.nodes[survivor].config, 0))
 	c.startServer(survivor)
-	if after := requireValue(c.tenant.Submit(ctx, "before", newTestSpec(10))); !after.SubmittedAt.AsTime().Equal(before.SubmittedAt.AsTime()) {
+	if after := require.Value(c.tenant.Submit(ctx, "before", newTestSpec(10))); !after.SubmittedAt.AsTime().Equal(before.SubmittedAt.AsTime()) {
 		t.Errorf("task = %v, expected %v", after, before)
 	}
 	for name, node := range c.nodes {
@@ -110,7 +110,7 @@ func TestCertificatesAreRenewedBeforeTheyExpire(t *testing.T) {
 	renewal.Go(func() { enroll.RunRenewal(ctx, agent, (&net.Dialer{}).DialContext) })
 	defer renewal.Wait()
 	defer cancel()
-	clustertest.WaitUntil(t, "both certificates are renewed", func() bool {
+	require.WaitUntil(t, "both certificates are renewed", func() bool {
 		return agent.Certificate().NotAfter.After(firstAgent.NotAfter) && server.Certificate().NotAfter.After(firstServer.NotAfter)
 	})
 	if !agent.Identity().HasCell("p0-c0") || !slices.EqualFunc(server.Certificate().IPAddresses, firstServer.IPAddresses, net.IP.Equal) {
@@ -140,7 +140,7 @@ func TestAuthorityRotationWaitsForEveryNode(t *testing.T) {
 			t.Fatalf("%s: error = %v, expected one that names the adapter", step, err)
 		}
 		requireCode(t, codes.OK, enroll.Renew(ctx, adapter, dial))
-		clustertest.WaitUntil(t, "the servers have followed", func() bool { return rotate(step) == nil })
+		require.WaitUntil(t, "the servers have followed", func() bool { return rotate(step) == nil })
 	}
 	c.restartEachServer()
 	requireCode(t, codes.OK, enroll.Renew(ctx, adapter, dial))
@@ -155,7 +155,7 @@ func TestDataDirectoryIsPrivateToOneServer(t *testing.T) {
 	if _, err := Start(c.nodes["s0"].config); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("error = %v, expected that the data directory is in use", err)
 	}
-	if mode := requireValue(os.Stat(c.nodes["s0"].config.DataDirectory)).Mode().Perm(); mode != 0o700 {
+	if mode := require.Value(os.Stat(c.nodes["s0"].config.DataDirectory)).Mode().Perm(); mode != 0o700 {
 		t.Errorf("mode = %v, expected 0700", mode)
 	}
 }

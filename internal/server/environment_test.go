@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 const secretValue = "Zq7-not-for-other-roles-K2x"
@@ -30,7 +30,7 @@ func newSpecWithEnvironment(value string) *umbrav1.TaskSpec {
 func requireNoSecret(t *testing.T, files fs.FS) {
 	t.Helper()
 	requireCode(t, codes.OK, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && bytes.Contains(requireValue(fs.ReadFile(files, path)), []byte(secretValue)) {
+		if err == nil && entry.Type().IsRegular() && bytes.Contains(require.Value(fs.ReadFile(files, path)), []byte(secretValue)) {
 			t.Errorf("%s holds the value in plaintext", path)
 		}
 		return err
@@ -41,27 +41,27 @@ func TestOnlyTheTenantSeesEnvironmentValues(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	c.publishCells("p0", "p1")
-	approver := c.operator.WithToken(requireValue(c.secrets.IssueToken(auth.RoleApprover, "alice")))
-	watch := requireValue(approver.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
-	requireValue(watch.Recv())
-	submitted := requireValue(c.tenant.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: "task", Spec: newSpecWithEnvironment(secretValue)}))
-	own := requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "task"}))
+	approver := c.operator.WithToken(require.Value(c.secrets.IssueToken(auth.RoleApprover, "alice")))
+	watch := require.Value(approver.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
+	require.Value(watch.Recv())
+	submitted := require.Value(c.tenant.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: "task", Spec: newSpecWithEnvironment(secretValue)}))
+	own := require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "task"}))
 	for _, task := range []*umbrav1.Task{submitted.Task, own.Task} {
 		if exec := task.Spec.GetExec(); !proto.Equal(exec, newSpecWithEnvironment(secretValue).GetExec()) {
 			t.Errorf("the tenant sees %v, expected what it submitted", exec)
 		}
 	}
 
-	event := requireValue(watch.Recv())
+	event := require.Value(watch.Recv())
 	for len(event.Commits) == 0 {
-		event = requireValue(watch.Recv())
+		event = require.Value(watch.Recv())
 	}
 	for method, task := range map[string]*umbrav1.Task{
 		"WatchTasks":  event.Commits[0].Tasks[0],
-		"ListTasks":   requireValue(approver.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{})).Tasks[0],
-		"GetTask":     requireValue(c.operator.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
-		"ExplainTask": requireValue(approver.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
-		"CancelTask":  requireValue(c.operator.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
+		"ListTasks":   require.Value(approver.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{})).Tasks[0],
+		"GetTask":     require.Value(c.operator.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
+		"ExplainTask": require.Value(approver.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
+		"CancelTask":  require.Value(c.operator.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{Tenant: testTenant, RequestId: "task"})).Task,
 	} {
 		if value := task.Spec.GetExec().GetEnv()["API_KEY"]; value != redactedValue {
 			t.Errorf("%s shows another role %q, expected %q", method, value, redactedValue)
@@ -69,14 +69,14 @@ func TestOnlyTheTenantSeesEnvironmentValues(t *testing.T) {
 	}
 
 	var archive []byte
-	for stream := requireValue(umbrav1.NewBackupServiceClient(c.operator).CreateBackup(ctx, &umbrav1.CreateBackupRequest{})); ; {
+	for stream := require.Value(umbrav1.NewBackupServiceClient(c.operator).CreateBackup(ctx, &umbrav1.CreateBackupRequest{})); ; {
 		part, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			break
 		}
-		archive = append(archive, requireValue(part, err).Data...)
+		archive = append(archive, require.Value(part, err).Data...)
 	}
-	requireNoSecret(t, requireValue(zip.NewReader(bytes.NewReader(archive), int64(len(archive)))))
+	requireNoSecret(t, require.Value(zip.NewReader(bytes.NewReader(archive), int64(len(archive)))))
 	c.killServer("s0")
 	requireNoSecret(t, os.DirFS(c.directory))
 }
@@ -86,7 +86,7 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
 	c.killServer("s2")
 	for _, node := range c.nodes {
-		released := requireValue(directory.Load(node.config.CredentialsDirectory))
+		released := require.Value(directory.Load(node.config.CredentialsDirectory))
 		released.FormatVersion, released.SealingKeys = 1, nil
 		requireCode(t, codes.OK, released.Save(node.config.CredentialsDirectory))
 		if node.server != nil {
@@ -97,7 +97,7 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 	submitAndRepeatAll := func(newRequestID string) {
 		requestIDs = append(requestIDs, newRequestID)
 		for _, requestID := range requestIDs {
-			requireValue(c.tenant.Submit(ctx, requestID, newSpecWithEnvironment(secretValue)))
+			require.Value(c.tenant.Submit(ctx, requestID, newSpecWithEnvironment(secretValue)))
 			requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, newSpecWithEnvironment("other"))))
 		}
 	}
@@ -108,10 +108,10 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 	}
 
 	c.startServer("s2")
-	clustertest.WaitUntil(t, "every server is upgraded", func() bool {
+	require.WaitUntil(t, "every server is upgraded", func() bool {
 		return c.nodes["s0"].server.isUpgraded() && c.nodes["s1"].server.isUpgraded() && c.nodes["s2"].server.isUpgraded()
 	})
 	submitAndRepeatAll("first key")
-	requireValue(c.operator.Tokens.RotateTokenKey(ctx, &umbrav1.RotateTokenKeyRequest{Step: umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN}))
+	require.Value(c.operator.Tokens.RotateTokenKey(ctx, &umbrav1.RotateTokenKeyRequest{Step: umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN}))
 	submitAndRepeatAll("second key")
 }

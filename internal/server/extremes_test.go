@@ -22,6 +22,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
@@ -97,7 +98,7 @@ func (e extremeValues) drawRequest(round int) (method string, request proto.Mess
 		}
 	}
 	serviceName := pickOne(e, "Task", "Fleet", "Tenant", "Token", "Policy", "Artifact", "Output", "Cluster")
-	service := requireValue(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("umbra.v1." + serviceName + "Service"))).(protoreflect.ServiceDescriptor)
+	service := require.Value(protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName("umbra.v1." + serviceName + "Service"))).(protoreflect.ServiceDescriptor)
 	selected := service.Methods().Get(e.IntN(service.Methods().Len()))
 	if selected.IsStreamingServer() || selected.Name() == "RotateAuthority" {
 		return e.drawRequest(round)
@@ -137,7 +138,7 @@ func TestUndecodableGRPCRequestIsAnInvalidArgument(t *testing.T) {
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	batch := &umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{Spec: &umbrav1.TaskSpec{Cells: make([]string, 1<<20)}}}}
 	requireCode(t, codes.InvalidArgument, getError(c.tenant.Tasks.SubmitTaskBatch(ctx, batch)))
-	stream := requireValue(c.tenant.Tasks.SubmitTasks(ctx))
+	stream := require.Value(c.tenant.Tasks.SubmitTasks(ctx))
 	requireCode(t, codes.OK, stream.Send(batch))
 	requireCode(t, codes.InvalidArgument, getError(stream.Recv()))
 

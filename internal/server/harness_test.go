@@ -17,13 +17,13 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 const testTenant = "korin-survey"
@@ -45,14 +45,6 @@ type testNode struct {
 	server *Server
 }
 
-// requireValue panics on an error, which fails the test with the caller's stack.
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func requireCode(t *testing.T, expected codes.Code, err error) {
 	t.Helper()
 	if status.Code(err) != expected {
@@ -69,8 +61,8 @@ func startTestCluster(t *testing.T, serverCount int, options provision.Options) 
 		name := fmt.Sprintf("s%d", index)
 		options.Servers = append(options.Servers, provision.Server{Name: name, Address: c.addNode(name).address})
 	}
-	c.config = requireValue(client.LoadConfig(requireValue(provision.InitializeInDirectory(c.directory, options))))
-	c.secrets = requireValue(provision.OpenCluster(c.nodes["s0"].config.CredentialsDirectory))
+	c.config = require.Value(client.LoadConfig(require.Value(provision.InitializeInDirectory(c.directory, options))))
+	c.secrets = require.Value(provision.OpenCluster(c.nodes["s0"].config.CredentialsDirectory))
 	for name := range c.nodes {
 		c.startServer(name)
 	}
@@ -80,14 +72,14 @@ func startTestCluster(t *testing.T, serverCount int, options provision.Options) 
 }
 
 func (c *testCluster) connect() {
-	operator := requireValue(client.New(c.config, client.Options{RetryTimeout: time.Minute}))
+	operator := require.Value(client.New(c.config, client.Options{RetryTimeout: time.Minute}))
 	c.t.Cleanup(func() { operator.Close() })
-	c.operator, c.tenant = operator, operator.WithToken(requireValue(c.secrets.IssueToken(auth.RoleTenant, testTenant)))
+	c.operator, c.tenant = operator, operator.WithToken(require.Value(c.secrets.IssueToken(auth.RoleTenant, testTenant)))
 }
 
 func (c *testCluster) addNode(name string) *testNode {
 	// Outgoing connections use 127.0.0.1, so none takes this port while the node is stopped.
-	listener := requireValue(net.Listen("tcp", "127.0.0.77:0"))
+	listener := require.Value(net.Listen("tcp", "127.0.0.77:0"))
 	node := &testNode{address: listener.Addr().String(), config: Config{
 		CredentialsDirectory: filepath.Join(c.directory, name, "credentials"), DataDirectory: filepath.Join(c.directory, name, "data"),
 		Listener: listener, Injector: fault.NewInjector(), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
@@ -99,7 +91,7 @@ func (c *testCluster) addNode(name string) *testNode {
 
 func (c *testCluster) startServer(name string) {
 	node := c.nodes[name]
-	node.server = requireValue(Start(node.config))
+	node.server = require.Value(Start(node.config))
 	node.config.Listener = nil
 }
 
@@ -125,12 +117,12 @@ func (c *testCluster) joinServer(name string) {
 }
 
 func (c *testCluster) joinNode(request *umbrav1.CreateJoinTokenRequest, credentialsDirectory string) *pki.Credentials {
-	token := requireValue(c.operator.Cluster.CreateJoinToken(c.t.Context(), request)).Token
-	return requireValue(enroll.Join(c.t.Context(), token, credentialsDirectory))
+	token := require.Value(c.operator.Cluster.CreateJoinToken(c.t.Context(), request)).Token
+	return require.Value(enroll.Join(c.t.Context(), token, credentialsDirectory))
 }
 
 func (c *testCluster) waitUntilReady() {
-	clustertest.WaitUntil(c.t, "every running server is ready", func() bool {
+	require.WaitUntil(c.t, "every running server is ready", func() bool {
 		for _, node := range c.nodes {
 			if node.server != nil && node.server.checkReadiness() != nil {
 				return false
@@ -141,8 +133,8 @@ func (c *testCluster) waitUntilReady() {
 }
 
 func (c *testCluster) waitForStatus(description string, condition func(*umbrav1.GetClusterResponse) bool) (cluster *umbrav1.GetClusterResponse) {
-	clustertest.WaitUntil(c.t, description, func() bool {
-		cluster = requireValue(c.operator.Cluster.GetCluster(c.t.Context(), &umbrav1.GetClusterRequest{}))
+	require.WaitUntil(c.t, description, func() bool {
+		cluster = require.Value(c.operator.Cluster.GetCluster(c.t.Context(), &umbrav1.GetClusterRequest{}))
 		return condition(cluster)
 	})
 	return cluster
@@ -162,7 +154,7 @@ func (c *testCluster) publishCells(platforms ...string) {
 			})
 		}
 	}
-	requireValue(c.operator.Telemetry.PublishTelemetry(c.t.Context(), request))
+	require.Value(c.operator.Telemetry.PublishTelemetry(c.t.Context(), request))
 }
 
 // testDeadline is fixed, so that equal arguments give newTestSpec an identical retry.
@@ -206,7 +198,7 @@ func startLoad(t *testing.T, tenant *client.Client, spec *umbrav1.TaskSpec) (sto
 
 func collectAll[T any](items func(func(T, error) bool)) (all []T) {
 	for item, err := range items {
-		all = append(all, requireValue(item, err))
+		all = append(all, require.Value(item, err))
 	}
 	return all
 }

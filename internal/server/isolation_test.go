@@ -16,12 +16,12 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 )
 
@@ -44,34 +44,34 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 	request := &umbrav1.ListTasksRequest{PageSize: maxPageSize, Filter: &umbrav1.TaskFilter{}}
 	for index := range 100 {
 		request.Filter.RequestIds = append(request.Filter.RequestIds, strconv.Itoa(index))
-		requireValue(tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index), Spec: newLargeSpec()}, token))
-		requireValue(c.tenant.Submit(ctx, strconv.Itoa(index), newLargeSpec()))
+		require.Value(tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index), Spec: newLargeSpec()}, token))
+		require.Value(c.tenant.Submit(ctx, strconv.Itoa(index), newLargeSpec()))
 	}
 	// Responses that were read hold nothing.
 	for range gateway.SendBudgetBytes / pageBytes {
-		if page := requireValue(tasks.ListTasks(ctx, request, token)); page.NextPageToken == "" {
+		if page := require.Value(tasks.ListTasks(ctx, request, token)); page.NextPageToken == "" {
 			t.Fatalf("one page has all %d named tasks, expected it to end at %d bytes", len(page.Tasks), pageBytes)
 		}
 	}
 
 	// A small window keeps each response on the server.
-	connection := requireValue(grpc.NewClient("passthrough:///"+c.nodes["s0"].address,
+	connection := require.Value(grpc.NewClient("passthrough:///"+c.nodes["s0"].address,
 		append(client.NewDialOptions(pki.NewJoinConfig(string(c.secrets.AuthoritiesPEM()))), grpc.WithInitialWindowSize(64<<10))...))
 	defer connection.Close()
 	unreadCtx, abandonCalls := context.WithCancel(ctx)
 	for range gateway.SendBudgetBytes / pageBytes {
-		stream := requireValue(connection.NewStream(unreadCtx, &grpc.StreamDesc{}, umbrav1.TaskService_ListTasks_FullMethodName, token))
+		stream := require.Value(connection.NewStream(unreadCtx, &grpc.StreamDesc{}, umbrav1.TaskService_ListTasks_FullMethodName, token))
 		requireCode(t, codes.OK, stream.SendMsg(request))
-		requireValue(stream.Header())
+		require.Value(stream.Header())
 	}
 	requireCode(t, codes.ResourceExhausted, getError(tasks.ListTasks(ctx, request, token)))
 	if body := stalled.callJSON(ctx, umbrav1.TaskService_ListTasks_FullMethodName, false, "{}"); !strings.Contains(body, "resource_exhausted") {
 		t.Errorf("JSON response = %.200s, expected resource_exhausted", body)
 	}
-	requireValue(c.tenant.Tasks.ListTasks(ctx, request))
+	require.Value(c.tenant.Tasks.ListTasks(ctx, request))
 
 	abandonCalls()
-	clustertest.WaitUntil(t, "the tenant's budget is free", func() bool { return getError(tasks.ListTasks(ctx, request, token)) == nil })
+	require.WaitUntil(t, "the tenant's budget is free", func() bool { return getError(tasks.ListTasks(ctx, request, token)) == nil })
 }
 
 func TestDecodingErrorDoesNotRepeatLargeField(t *testing.T) {
@@ -87,14 +87,14 @@ func TestRetiredAuthorityLosesItsOpenConnections(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	node := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "offline"}, t.TempDir())
-	connection := requireValue(enroll.DialServer(c.nodes["s0"].address, node, pki.ExpectRole(pki.RoleServer), (&net.Dialer{}).DialContext))
+	connection := require.Value(enroll.DialServer(c.nodes["s0"].address, node, pki.ExpectRole(pki.RoleServer), (&net.Dialer{}).DialContext))
 	defer connection.Close()
 	connection.Connect()
-	clustertest.WaitUntil(t, "the node is connected", func() bool { return connection.GetState() == connectivity.Ready })
+	require.WaitUntil(t, "the node is connected", func() bool { return connection.GetState() == connectivity.Ready })
 
 	for step := umbrav1.RotationStep_ROTATION_STEP_TRUST; step <= umbrav1.RotationStep_ROTATION_STEP_FINISH; step++ {
 		var response *umbrav1.RotateAuthorityResponse
-		clustertest.WaitUntil(t, step.String()+" succeeds", func() bool {
+		require.WaitUntil(t, step.String()+" succeeds", func() bool {
 			response, _ = c.operator.Cluster.RotateAuthority(ctx, &umbrav1.RotateAuthorityRequest{Step: step})
 			return response != nil
 		})
@@ -102,11 +102,11 @@ func TestRetiredAuthorityLosesItsOpenConnections(t *testing.T) {
 		c.connect()
 	}
 
-	_, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: requireValue(pki.GenerateKey()).PublicDER})
+	_, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: require.Value(pki.GenerateKey()).PublicDER})
 	if code := status.Code(err); code != codes.Unauthenticated && code != codes.Unavailable {
 		t.Errorf("Renew error = %v, expected a refusal or a closed connection", err)
 	}
-	clustertest.WaitUntil(t, "the server has closed the connection", func() bool { return connection.GetState() != connectivity.Ready })
+	require.WaitUntil(t, "the server has closed the connection", func() bool { return connection.GetState() != connectivity.Ready })
 }
 
 func TestPublisherCannotPublishAnothersCell(t *testing.T) {
@@ -117,13 +117,13 @@ func TestPublisherCannotPublishAnothersCell(t *testing.T) {
 		for _, cell := range cells {
 			request.Cells = append(request.Cells, &umbrav1.CellTelemetry{Cell: cell, Platform: "p0", PowerLimitWatts: powerWatts, RatedPowerWatts: 2000})
 		}
-		return getError(c.operator.WithToken(requireValue(c.secrets.IssueToken(auth.RolePublisher, publisher))).Telemetry.PublishTelemetry(ctx, request))
+		return getError(c.operator.WithToken(require.Value(c.secrets.IssueToken(auth.RolePublisher, publisher))).Telemetry.PublishTelemetry(ctx, request))
 	}
 	requireCode(t, codes.OK, publish("own", 1, 2000, "p0-c0"))
 	requireCode(t, codes.PermissionDenied, publish("other", 100, 1000, "p0-c0", "p0-c1"))
 	requireCode(t, codes.OK, publish("own", 2, 600, "p0-c0"))
 	for cell, expected := range map[string]float64{"p0-c0": 600, "p0-c1": 1000} {
-		if actual := requireValue(c.operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: cell})).Cell.PowerLimitWatts; actual != expected {
+		if actual := require.Value(c.operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: cell})).Cell.PowerLimitWatts; actual != expected {
 			t.Errorf("%s has a limit of %g W, expected %g W", cell, actual, expected)
 		}
 	}

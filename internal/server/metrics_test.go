@@ -12,24 +12,25 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 func (c testCaller) readMetrics(ctx context.Context) string {
 	response := c.sendHTTP(ctx, http.MethodGet, "/metrics", "", "")
 	defer response.Body.Close()
-	return string(requireValue(io.ReadAll(response.Body)))
+	return string(require.Value(io.ReadAll(response.Body)))
 }
 
 func TestEveryAlertHasItsMetricsAndARunbook(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1, provision.Options{})
 	c.publishCells("p0")
-	requireValue(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
+	require.Value(c.tenant.Submit(t.Context(), "job", newTestSpec(1e6)))
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(t.Context(), "job", newTestSpec(1))))
-	_, runbooks, _ := strings.Cut(string(requireValue(os.ReadFile("../../docs/monitoring.md"))), "\n## Alerts\n")
+	_, runbooks, _ := strings.Cut(string(require.Value(os.ReadFile("../../docs/monitoring.md"))), "\n## Alerts\n")
 	exposition := c.newCaller("monitor").readMetrics(t.Context())
-	rules := string(requireValue(os.ReadFile("../../deploy/alerts.yml")))
+	rules := string(require.Value(os.ReadFile("../../deploy/alerts.yml")))
 
 	expectedSamples := []string{`umbra_api_submissions_total{outcome="rejected"} 1`, `umbra_fleet_cells{shard="0",state="lost"} 2`}
 	for _, sample := range append(expectedSamples, regexp.MustCompile(`umbra_\w+`).FindAllString(rules+runbooks, -1)...) {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -18,11 +19,11 @@ func TestOnlyUnfinishedTasksKeepAnArtifact(t *testing.T) {
 	cluster, ctx := clustertest.Start(t, devcluster.NewShape(3, 1)), t.Context()
 	artifacts := umbrav1.NewArtifactServiceClient(cluster.Tenant)
 	submit := func(name string, watts float64) *umbrav1.Task {
-		requireValue(cluster.Tenant.UploadArtifact(ctx, "", name, strings.NewReader("data"), 4, nil))
+		require.Value(cluster.Tenant.UploadArtifact(ctx, "", name, strings.NewReader("data"), 4, nil))
 		spec := newSpecWithEnvironment("")
 		spec.PowerWatts, spec.Inputs = watts, []*umbrav1.Input{{Artifact: name}}
 		spec.EarliestStart, spec.Deadline = testDeadline, timestamppb.New(time.Now().AddDate(10, 0, 0))
-		return requireValue(cluster.Tenant.Submit(ctx, name, spec))
+		return require.Value(cluster.Tenant.Submit(ctx, name, spec))
 	}
 	deleteArtifact := func(name string) error {
 		return getError(artifacts.DeleteArtifact(ctx, &umbrav1.DeleteArtifactRequest{Name: name}))
@@ -32,10 +33,10 @@ func TestOnlyUnfinishedTasksKeepAnArtifact(t *testing.T) {
 	}
 	submit("swept", 1e5)
 	requireCode(t, codes.OK, deleteArtifact("rejected"))
-	clustertest.WaitUntil(t, "the sweep has removed the pin of a rejected task", func() bool {
-		return requireValue(artifacts.GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: "swept"})).Artifact.PinnedUntil == nil
+	require.WaitUntil(t, "the sweep has removed the pin of a rejected task", func() bool {
+		return require.Value(artifacts.GetArtifact(ctx, &umbrav1.GetArtifactRequest{Name: "swept"})).Artifact.PinnedUntil == nil
 	})
 	requireCode(t, codes.FailedPrecondition, deleteArtifact("pending"))
-	requireValue(cluster.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "pending"}))
+	require.Value(cluster.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "pending"}))
 	requireCode(t, codes.OK, deleteArtifact("pending"))
 }

@@ -22,6 +22,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -66,7 +67,7 @@ func (i installation) startProcess(format string, arguments ...any) (stop func()
 }
 
 func reserveAddress() string {
-	listener := requireValue(net.Listen("tcp", "127.0.0.78:0"))
+	listener := require.Value(net.Listen("tcp", "127.0.0.78:0"))
 	defer listener.Close()
 	return listener.Addr().String()
 }
@@ -92,27 +93,27 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	// The only server is replaced, so every node must learn the new address and the new authority.
 	join("b", "server b --address "+secondAddress)
 	start("server", "b", "")
-	clustertest.WaitUntil(t, "the cell is ready", func() bool { return strings.Contains(i.runCommand("", "cell list --json"), "CELL_STATE_READY") })
+	require.WaitUntil(t, "the cell is ready", func() bool { return strings.Contains(i.runCommand("", "cell list --json"), "CELL_STATE_READY") })
 	for _, step := range []string{"trust", "sign", "finish"} {
-		clustertest.WaitUntil(t, "the step "+step+" is allowed", func() bool { return i.newCommand("cluster rotate-ca "+step).Run() == nil })
+		require.WaitUntil(t, "the step "+step+" is allowed", func() bool { return i.newCommand("cluster rotate-ca "+step).Run() == nil })
 	}
 	configPath := filepath.Join(i.directory, "umbra/operator.json")
-	config := requireValue(client.LoadConfig(configPath))
+	config := require.Value(client.LoadConfig(configPath))
 	config.Endpoints, config.SimulatorEndpoint = []string{secondAddress}, hardwareAddress
-	requireCode(t, codes.OK, os.WriteFile(configPath, requireValue(json.Marshal(config)), 0o600))
+	requireCode(t, codes.OK, os.WriteFile(configPath, require.Value(json.Marshal(config)), 0o600))
 	i.runCommand("", "cluster remove-server a --successor b")
 	stopFirst()
 
-	tenant := requireValue(client.New(config, client.Options{Token: strings.TrimSpace(i.runCommand("", "token create tenant survey"))}))
+	tenant := require.Value(client.New(config, client.Options{Token: strings.TrimSpace(i.runCommand("", "token create tenant survey"))}))
 	defer tenant.Close()
 	spec := newTestSpec(100)
 	spec.Duration = durationpb.New(100 * time.Millisecond)
-	requireValue(tenant.Submit(t.Context(), "first", spec))
+	require.Value(tenant.Submit(t.Context(), "first", spec))
 	waitForState(t, tenant, "first", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 
 	// The simulator started with only the first server's address.
 	i.runCommand("", "limit set --target p0 --power-factor 0.5")
-	clustertest.WaitUntil(t, "the cut is published", func() bool { return strings.Contains(i.runCommand("", "cell list"), "/1000W") })
+	require.WaitUntil(t, "the cut is published", func() bool { return strings.Contains(i.runCommand("", "cell list"), "/1000W") })
 
 	own := &umbrav1.TokenInfo{}
 	requireCode(t, codes.OK, protojson.Unmarshal([]byte(i.runCommand("", "token show --json")), own))
@@ -122,7 +123,7 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 	}
 	audit := i.newCommand("cluster audit")
 	audit.Env = append(audit.Env, "UMBRA_TOKEN="+i.runCommand("", "cluster rescue-token alice --credentials-dir umbra/b/credentials"))
-	log := string(requireValue(audit.Output()))
+	log := string(require.Value(audit.Output()))
 	for _, expected := range []string{"operator (token " + own.Id, "CreateJoinToken", "agent/p0-c0", "RotateAuthority", "SetReplicas", "RemoveServer", "RevokeToken"} {
 		if !strings.Contains(log, expected) {
 			t.Errorf("the audit log lacks %q:\n%s", expected, log)
@@ -132,8 +133,8 @@ func TestInstallationFromTheCommandLine(t *testing.T) {
 
 func waitForState(t *testing.T, tenant *client.Client, requestID string, expected umbrav1.TaskState) (task *umbrav1.Task) {
 	t.Helper()
-	clustertest.WaitUntil(t, fmt.Sprintf("task %s is %s", requestID, expected), func() bool {
-		task = requireValue(tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})).Task
+	require.WaitUntil(t, fmt.Sprintf("task %s is %s", requestID, expected), func() bool {
+		task = require.Value(tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})).Task
 		return task.State == expected
 	})
 	return task
@@ -142,8 +143,8 @@ func waitForState(t *testing.T, tenant *client.Client, requestID string, expecte
 const stateRunning = umbrav1.TaskState_TASK_STATE_RUNNING
 
 func newMonitor(t *testing.T, c *clustertest.Cluster) testCaller {
-	httpClient := newHTTPClient(t, requireValue(c.Config.LoadTLS()), true, true)
-	return testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: requireValue(client.ParseEndpoint(c.Config.Endpoints[0]))}
+	httpClient := newHTTPClient(t, require.Value(c.Config.LoadTLS()), true, true)
+	return testCaller{token: c.Config.OperatorToken, httpClient: httpClient, address: require.Value(client.ParseEndpoint(c.Config.Endpoints[0]))}
 }
 
 // startShardedFleet starts two shards, each with two platforms (p0 and p2, p1 and p3) of one cell that offers 1,700 W of heat.
@@ -152,7 +153,7 @@ func startShardedFleet(t *testing.T) *clustertest.Cluster {
 	shape.ServerCount, shape.ShardCount, shape.CellsPerProcess = 1, 2, 4
 	c := clustertest.Start(t, shape)
 	monitor := newMonitor(t, c)
-	clustertest.WaitUntil(t, "the server has probed both shards", func() bool {
+	require.WaitUntil(t, "the server has probed both shards", func() bool {
 		return len(regexp.MustCompile(`umbra_server_shard_available{.*} 1`).FindAllString(monitor.readMetrics(t.Context()), -1)) == 2
 	})
 	return c
@@ -162,13 +163,13 @@ func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 	t.Parallel()
 	c := startShardedFleet(t)
 	for _, platform := range []string{"p0", "p2"} {
-		requireValue(c.Tenant.Submit(t.Context(), platform, newTestSpec(1700, platform)))
+		require.Value(c.Tenant.Submit(t.Context(), platform, newTestSpec(1700, platform)))
 	}
 	// The servers learn from their next probe that shard 1 has agents.
 	time.Sleep(4 * probeInterval)
 	// About half of the tasks have the full shard as their home.
 	for index := range 20 {
-		if task := requireValue(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" && task.Cell != "p3-c0" || task.Epoch != 1 {
+		if task := require.Value(c.Tenant.Submit(t.Context(), fmt.Sprint(index), newTestSpec(10))); task.Cell != "p1-c0" && task.Cell != "p3-c0" || task.Epoch != 1 {
 			t.Fatalf("task = %v, expected it started on shard 1", task)
 		}
 	}
@@ -177,33 +178,33 @@ func TestFullHomeShardOverflowsToOneWithRoom(t *testing.T) {
 func TestQuotaIsSharedAmongShards(t *testing.T) {
 	t.Parallel()
 	c := startShardedFleet(t)
-	requireValue(c.RunCommand(t, "tenant", "set-quota", clustertest.TenantName, "--running-power", "500W"))
+	require.Value(c.RunCommand(t, "tenant", "set-quota", clustertest.TenantName, "--running-power", "500W"))
 	checkSharedQuota(t, c)
 }
 
 func TestDefaultQuotaIsSharedAmongShards(t *testing.T) {
 	t.Parallel()
 	c, ctx := startShardedFleet(t), t.Context()
-	requireValue(c.Operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{RunningPowerWatts: 500}}}))
+	require.Value(c.Operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{RunningPowerWatts: 500}}}))
 	checkSharedQuota(t, c)
 }
 
 // checkSharedQuota requires a quota of 500 W. Each task needs more than an even share of it.
 func checkSharedQuota(t *testing.T, c *clustertest.Cluster) {
 	ctx := t.Context()
-	requireValue(c.Tenant.Submit(ctx, "first", newTestSpec(400, "p0")))
+	require.Value(c.Tenant.Submit(ctx, "first", newTestSpec(400, "p0")))
 	waitForState(t, c.Tenant, "first", stateRunning)
-	if second := requireValue(c.Tenant.Submit(ctx, "second", newTestSpec(400, "p1"))); second.Decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
+	if second := require.Value(c.Tenant.Submit(ctx, "second", newTestSpec(400, "p1"))); second.Decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
 		t.Fatalf("decision = %v, expected a deferral", second.Decision)
 	}
-	if third := requireValue(c.Tenant.Submit(ctx, "third", newTestSpec(501, "p1"))); third.Decision.Outcome != umbrav1.Outcome_OUTCOME_REJECTED {
+	if third := require.Value(c.Tenant.Submit(ctx, "third", newTestSpec(501, "p1"))); third.Decision.Outcome != umbrav1.Outcome_OUTCOME_REJECTED {
 		t.Errorf("decision = %v, expected a rejection", third.Decision)
 	}
 	time.Sleep(2 * policyInterval)
-	if account := requireValue(c.Tenant.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{})); account.Remaining.GetRunningPowerWatts() != 100 || account.Load.GetLiveTasks() != 2 {
+	if account := require.Value(c.Tenant.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{})); account.Remaining.GetRunningPowerWatts() != 100 || account.Load.GetLiveTasks() != 2 {
 		t.Errorf("tenant = %v, expected 100 W remaining and 2 live tasks", account)
 	}
-	requireValue(c.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "first"}))
+	require.Value(c.Tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: "first"}))
 	waitForState(t, c.Tenant, "second", stateRunning)
 }
 
@@ -212,22 +213,22 @@ func TestPauseAdmissionAndRetirePlatform(t *testing.T) {
 	shape := devcluster.NewShape(2, 1)
 	shape.ServerCount = 1
 	c, ctx := clustertest.Start(t, shape), t.Context()
-	requireValue(c.RunCommand(t, "cluster", "pause"))
+	require.Value(c.RunCommand(t, "cluster", "pause"))
 	spec := newTestSpec(100)
 	spec.Cells = []string{"p0-c0"}
-	if task := requireValue(c.Tenant.Submit(ctx, "job", spec)); task.Decision.Reason.Code != umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED {
+	if task := require.Value(c.Tenant.Submit(ctx, "job", spec)); task.Decision.Reason.Code != umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED {
 		t.Fatalf("decision = %v, expected the reason ADMISSION_PAUSED", task.Decision)
 	}
-	requireValue(c.RunCommand(t, "cluster", "resume"))
+	require.Value(c.RunCommand(t, "cluster", "resume"))
 	source := waitForState(t, c.Tenant, "job", stateRunning).Cell
 	platform := guessPlatform(source)
 	if _, err := c.RunCommand(t, "cluster", "retire-platform", platform); err == nil {
 		t.Fatal("a platform in service was retired")
 	}
-	requireValue(c.RunCommand(t, "cluster", "drain-platform", platform))
-	clustertest.WaitUntil(t, "the job has moved", func() bool { return waitForState(t, c.Tenant, "job", stateRunning).Cell != source })
+	require.Value(c.RunCommand(t, "cluster", "drain-platform", platform))
+	require.WaitUntil(t, "the job has moved", func() bool { return waitForState(t, c.Tenant, "job", stateRunning).Cell != source })
 	c.FindProcess(source).Stop()
-	clustertest.WaitUntil(t, "the platform is retired", func() bool { return getError(c.RunCommand(t, "cluster", "retire-platform", platform)) == nil })
+	require.WaitUntil(t, "the platform is retired", func() bool { return getError(c.RunCommand(t, "cluster", "retire-platform", platform)) == nil })
 	requireCode(t, codes.NotFound, getError(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: source})))
 }
 
@@ -237,15 +238,15 @@ func TestAdministrationOfARunningFleet(t *testing.T) {
 	run := func(line string) (string, error) { return c.RunCommand(t, strings.Fields(line)...) }
 	requireOutput := func(line, expected string) {
 		t.Helper()
-		if output := requireValue(run(line)); !strings.Contains(output, expected) {
+		if output := require.Value(run(line)); !strings.Contains(output, expected) {
 			t.Fatalf("%s printed %q, expected %q", line, output, expected)
 		}
 	}
 	servers := []string{"server-0", "server-1", "server-2"}
-	requireValue(c.Tenant.Submit(ctx, "job", newTestSpec(100)))
+	require.Value(c.Tenant.Submit(ctx, "job", newTestSpec(100)))
 	stopAndCheck := startLoad(t, c.Tenant, newTestSpec(1e6))
 	for _, name := range servers {
-		clustertest.WaitUntil(t, "it is safe to restart "+name, func() bool { return getError(run("cluster check-restart "+name)) == nil })
+		require.WaitUntil(t, "it is safe to restart "+name, func() bool { return getError(run("cluster check-restart "+name)) == nil })
 		c.FindProcess(name).Stop()
 		requireOutput("cluster status", "unreachable")
 		requireCode(t, codes.OK, c.FindProcess(name).Start(ctx))
@@ -254,7 +255,7 @@ func TestAdministrationOfARunningFleet(t *testing.T) {
 	requireOutput("cluster add-shard 1 server-1", "Shard 1 is on server-1")
 	requireOutput("cluster add-platform p7 --shard 1", "belongs to shard 1")
 	requireOutput("cluster set-replicas server-1 server-2 --shard 1", "server-1, server-2")
-	clustertest.WaitUntil(t, "server-0 leads", func() bool { return getError(run("cluster transfer-leadership server-0")) == nil })
+	require.WaitUntil(t, "server-0 leads", func() bool { return getError(run("cluster transfer-leadership server-0")) == nil })
 	stopAndCheck()
 	if task := waitForState(t, c.Tenant, "job", stateRunning); task.Epoch != 1 {
 		t.Errorf("task = %v, expected it to keep epoch 1", task)
@@ -266,19 +267,19 @@ func TestAdministrationOfARunningFleet(t *testing.T) {
 	}
 	survivor := c.FindProcess("server-0")
 	credentialsDirectory := survivor.Argv[slices.Index(survivor.Argv, "--credentials-dir")+1]
-	requireValue(c.RunCommand(t, "cluster", "recover", "--accept-data-loss", "--credentials-dir", credentialsDirectory, "--data-dir", survivor.DataDirectory))
+	require.Value(c.RunCommand(t, "cluster", "recover", "--accept-data-loss", "--credentials-dir", credentialsDirectory, "--data-dir", survivor.DataDirectory))
 	for _, name := range servers {
 		requireCode(t, codes.OK, c.FindProcess(name).Start(ctx))
 	}
-	clustertest.WaitUntil(t, "the replicas with the old history have rejoined", func() bool {
-		return requireValue(c.Operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})).Shards[0].Converged
+	require.WaitUntil(t, "the replicas with the old history have rejoined", func() bool {
+		return require.Value(c.Operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})).Shards[0].Converged
 	})
-	clustertest.WaitUntil(t, "the restore is finished", func() bool { return getError(run("backup finish")) == nil })
+	require.WaitUntil(t, "the restore is finished", func() bool { return getError(run("backup finish")) == nil })
 	if task := waitForState(t, c.Tenant, "job", stateRunning); task.Epoch <= 1 {
 		t.Errorf("task = %v, expected a new epoch after the recovery", task)
 	}
 	requireOutput("cluster revoke-node agent p0-c0", "Revoked")
-	clustertest.WaitUntil(t, "the revoked agent is cut off", func() bool {
-		return requireValue(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p0-c0"})).Cell.State != umbrav1.CellState_CELL_STATE_READY
+	require.WaitUntil(t, "the revoked agent is cut off", func() bool {
+		return require.Value(c.Operator.Fleet.GetCell(ctx, &umbrav1.GetCellRequest{Cell: "p0-c0"})).Cell.State != umbrav1.CellState_CELL_STATE_READY
 	})
 }

@@ -13,22 +13,22 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 )
 
 func (c *testCluster) createBackup() *backup.File {
 	var content []byte
-	stream := requireValue(umbrav1.NewBackupServiceClient(c.operator).CreateBackup(c.t.Context(), &umbrav1.CreateBackupRequest{}))
+	stream := require.Value(umbrav1.NewBackupServiceClient(c.operator).CreateBackup(c.t.Context(), &umbrav1.CreateBackupRequest{}))
 	for response, err := stream.Recv(); !errors.Is(err, io.EOF); response, err = stream.Recv() {
-		content = append(content, requireValue(response, err).Data...)
+		content = append(content, require.Value(response, err).Data...)
 	}
 	path := filepath.Join(c.t.TempDir(), "ledger.backup")
 	requireCode(c.t, codes.OK, os.WriteFile(path, content, 0o600))
-	file := requireValue(backup.Open(path))
+	file := require.Value(backup.Open(path))
 	c.t.Cleanup(func() { file.Close() })
 	return file
 }
@@ -60,7 +60,7 @@ func (c *testCluster) waitUntilConverged() {
 func TestRestoreOntoOtherServersAndAddresses(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{ShardCount: 2}), t.Context()
-	requireValue(c.tenant.Submit(ctx, "kept", newTestSpec(10)))
+	require.Value(c.tenant.Submit(ctx, "kept", newTestSpec(10)))
 	file := c.createBackup()
 	for name := range c.nodes {
 		c.destroyServer(name)
@@ -79,7 +79,7 @@ func TestRestoreOntoOtherServersAndAddresses(t *testing.T) {
 	}
 	c.connect()
 	c.waitUntilConverged()
-	requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "kept"}))
+	require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "kept"}))
 	if !c.nodes["t0"].server.loadView().IsRevoked(pki.Identity{Role: pki.RoleServer, Name: "s0", Generation: 1}) {
 		t.Error("the certificate of the omitted server is not revoked")
 	}
@@ -89,10 +89,10 @@ func TestRestoreReconcilesSurvivingAndBackedUpDirectories(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
 	file := c.createBackup()
-	revoked := requireValue(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR}))
-	requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: revoked.Info.Id}))
+	revoked := require.Value(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR}))
+	require.Value(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: revoked.Info.Id}))
 	// The surviving copies now prefer another first replica than the backup.
-	requireValue(c.operator.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Servers: []string{"s1", "s0", "s2"}}))
+	require.Value(c.operator.Cluster.SetReplicas(ctx, &umbrav1.SetReplicasRequest{Servers: []string{"s1", "s0", "s2"}}))
 	for name := range c.nodes {
 		c.destroyServer(name)
 	}
@@ -101,7 +101,7 @@ func TestRestoreReconcilesSurvivingAndBackedUpDirectories(t *testing.T) {
 		t.Fatalf("%d servers restored shard 0, expected 1", shardCount)
 	}
 	c.waitUntilConverged()
-	clustertest.WaitUntil(t, "the server with the backup's directory refuses the revoked token", func() bool {
+	require.WaitUntil(t, "the server with the backup's directory refuses the revoked token", func() bool {
 		return c.nodes["s0"].server.loadView().isTokenRevoked(revoked.Info.Id, 0)
 	})
 }
@@ -111,13 +111,13 @@ func TestRevocationAfterARestoreCoversCertificatesThatTheBackupLacks(t *testing.
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	file := c.createBackup()
 	for _, platform := range []string{"p0", "p1", "p2"} {
-		requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform}))
+		require.Value(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform}))
 	}
 	agent := c.joinNode(&umbrav1.CreateJoinTokenRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0"}, t.TempDir())
 	c.destroyServer("s0")
 	requireCode(t, codes.OK, os.RemoveAll(c.nodes["s0"].config.CredentialsDirectory))
 	c.restoreServers(file, nil, "s0")
-	requireValue(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
+	require.Value(c.operator.Cluster.RevokeNode(ctx, &umbrav1.RevokeNodeRequest{Role: umbrav1.NodeRole_NODE_ROLE_AGENT, Name: "p0-c0", Force: true}))
 	if !c.nodes["s0"].server.loadView().IsRevoked(agent.Identity()) {
 		t.Errorf("the certificate of generation %d is still valid", agent.Identity().Generation)
 	}
@@ -136,19 +136,19 @@ func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
 	for index := range taskCount {
 		requests = append(requests, &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprint("task-", index), Spec: newTestSpec(10, "p1")})
 	}
-	requireValue(c.tenant.SubmitMany(ctx, requests))
+	require.Value(c.tenant.SubmitMany(ctx, requests))
 	c.destroyServer("s0")
 	requireCode(t, codes.OK, errors.Join(os.CopyFS(home.DataDirectory, os.DirFS(oldData)), RecoverShard(ctx, home, 0)))
 	c.startServer("s0")
 
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, c.findRequestID(0), newTestSpec(10, "p0"))))
 	for _, request := range requests[:20] {
-		requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
+		require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
 	}
-	requireValue(c.tenant.Submit(ctx, "new", newTestSpec(10, "p0")))
-	requireValue(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{}))
+	require.Value(c.tenant.Submit(ctx, "new", newTestSpec(10, "p0")))
+	require.Value(umbrav1.NewBackupServiceClient(c.operator).FinishRestore(ctx, &umbrav1.FinishRestoreRequest{}))
 	for _, request := range requests {
-		requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
+		require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
 	}
 	if listedCount := len(collectAll(c.tenant.ListTasks(ctx, nil))); listedCount != taskCount+1 {
 		t.Errorf("%d tasks are listed, expected %d", listedCount, taskCount+1)

@@ -16,6 +16,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
@@ -40,7 +41,7 @@ func TestClientsSendNoTokenToARevokedServer(t *testing.T) {
 	config := &client.Config{Endpoints: []string{removed.URL, c.config.Endpoints[0]}, CAFile: c.config.CAFile}
 
 	callers := map[string]func(){"Go": func() {
-		connected := requireValue(client.New(config, client.Options{Token: token, RetryTimeout: time.Minute}))
+		connected := require.Value(client.New(config, client.Options{Token: token, RetryTimeout: time.Minute}))
 		defer connected.Close()
 		request := &umbrav1.GetTaskRequest{Tenant: testTenant, RequestId: "missing"}
 		_, err := umbrav1.NewTaskServiceClient(connected.Connection(0)).GetTask(t.Context(), request, client.NewTokenOption(token))
@@ -59,7 +60,7 @@ func TestClientsSendNoTokenToARevokedServer(t *testing.T) {
 	}
 	for _, isRevoked := range []bool{false, true} {
 		if isRevoked {
-			requireValue(c.operator.Cluster.RemoveServer(t.Context(), &umbrav1.RemoveServerRequest{Server: "removed"}))
+			require.Value(c.operator.Cluster.RemoveServer(t.Context(), &umbrav1.RemoveServerRequest{Server: "removed"}))
 		}
 		for language, call := range callers {
 			call()
@@ -71,5 +72,5 @@ func TestClientsSendNoTokenToARevokedServer(t *testing.T) {
 }
 
 func loadKeyPair(bundle pki.Bundle) tls.Certificate {
-	return requireValue(tls.X509KeyPair([]byte(bundle.CertificatePEM), []byte(bundle.KeyPEM)))
+	return require.Value(tls.X509KeyPair([]byte(bundle.CertificatePEM), []byte(bundle.KeyPEM)))
 }

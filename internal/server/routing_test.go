@@ -16,10 +16,10 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/fault"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 // startTwoShards starts shard 0 with p0 and p2 on s0 alone, and shard 1 with p1 and p3 on s1 alone.
@@ -45,11 +45,11 @@ func TestClientLearnsToCallEachHomesLeader(t *testing.T) {
 	c := startTwoShards(t)
 	var lastTarget atomic.Value
 	tenant := c.newObservedTenant(func(target string) { lastTarget.Store(target) })
-	clustertest.WaitUntil(t, "every submission goes to its home's leader", func() bool {
+	require.WaitUntil(t, "every submission goes to its home's leader", func() bool {
 		isDirect := true
 		for shard, name := range []string{"s0", "s1"} {
 			for _, requestID := range c.listRequestIDs(uint32(shard), 10) {
-				requireValue(tenant.Submit(t.Context(), requestID, newTestSpec(10)))
+				require.Value(tenant.Submit(t.Context(), requestID, newTestSpec(10)))
 				isDirect = isDirect && strings.HasSuffix(lastTarget.Load().(string), c.nodes[name].address)
 			}
 		}
@@ -61,7 +61,7 @@ func TestUnorderedResultDoesNotWaitForAnUnavailableShard(t *testing.T) {
 	t.Parallel()
 	c := startTwoShards(t)
 	local, remote := c.listRequestIDs(0, 3), c.listRequestIDs(1, 1)
-	stream := requireValue(umbrav1.NewTaskServiceClient(c.operator.Connection(0)).SubmitTasks(t.Context(), client.NewTokenOption(c.config.OperatorToken)))
+	stream := require.Value(umbrav1.NewTaskServiceClient(c.operator.Connection(0)).SubmitTasks(t.Context(), client.NewTokenOption(c.config.OperatorToken)))
 	send := func(requestID, platform string) *umbrav1.SubmitTaskRequest {
 		return &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: requestID, Spec: newTestSpec(10, platform)}
 	}
@@ -72,7 +72,7 @@ func TestUnorderedResultDoesNotWaitForAnUnavailableShard(t *testing.T) {
 	}))
 	requireCode(t, codes.OK, stream.Send(&umbrav1.SubmitTasksRequest{Unordered: true, Requests: []*umbrav1.SubmitTaskRequest{send(local[2], "p0")}}))
 	for seen := map[uint64]bool{}; len(seen) < 4; {
-		results := requireValue(stream.Recv()).Results
+		results := require.Value(stream.Recv()).Results
 		for _, result := range results {
 			needsMissingShard := result.RequestIndex < 2
 			if isNamed := strings.Contains(result.ErrorMessage, "shard 1"); seen[result.RequestIndex] || isNamed != needsMissingShard || needsMissingShard != (results[0].RequestIndex < 2) {
@@ -123,28 +123,28 @@ func TestListAndWatchNameTheMissingShard(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTwoShards(t), t.Context()
 	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(0)), client.NewTokenOption(c.config.OperatorToken)
-	watch := requireValue(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token))
-	requireValue(watch.Recv())
+	watch := require.Value(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token))
+	require.Value(watch.Recv())
 	c.killServer("s1")
 	_, listErr := direct.ListTasks(ctx, &umbrav1.ListTasksRequest{}, token)
 	_, cellsErr := umbrav1.NewFleetServiceClient(c.operator.Connection(0)).ListCells(ctx, &umbrav1.ListCellsRequest{}, token)
-	_, watchErr := requireValue(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token)).Recv()
+	_, watchErr := require.Value(direct.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}, token)).Recv()
 	for _, err := range []error{listErr, cellsErr, watchErr} {
 		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "shard 1") {
 			t.Errorf("error = %v, expected codes.Unavailable with the name of shard 1", err)
 		}
 	}
-	clustertest.WaitUntil(t, "the open watch names shard 1", func() bool { return slices.Equal(requireValue(watch.Recv()).UnavailableShards, []uint32{1}) })
+	require.WaitUntil(t, "the open watch names shard 1", func() bool { return slices.Equal(require.Value(watch.Recv()).UnavailableShards, []uint32{1}) })
 }
 
 func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTwoShards(t), t.Context()
-	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 10}}}))
+	require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 10}}}))
 	// The client retries until shard 0, whose even share is 5, has got more.
 	requestIDs := c.listRequestIDs(0, 8)
 	for _, requestID := range requestIDs {
-		requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0")))
+		require.Value(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0")))
 	}
 	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
 	for _, requestID := range c.listRequestIDs(1, 5) {
@@ -156,24 +156,24 @@ func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *tes
 		t.Errorf("the tenant has %d live tasks, expected at most 10", len(requestIDs))
 	}
 	for _, requestID := range requestIDs {
-		requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
+		require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
 	}
-	clustertest.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(requireValue(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
+	require.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(require.Value(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
 }
 
 func TestLimitOfOneLiveTaskHoldsAcrossShardsAndMovesBetweenThem(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTwoShards(t), t.Context()
-	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 1}}}))
+	require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{DefaultQuota: &umbrav1.Quota{LiveTasks: 1}}}))
 	firstID, secondID := c.listRequestIDs(0, 1)[0], c.listRequestIDs(1, 1)[0]
-	requireValue(c.tenant.Submit(ctx, firstID, newTestSpec(10, "p0")))
+	require.Value(c.tenant.Submit(ctx, firstID, newTestSpec(10, "p0")))
 
 	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
 	_, err := direct.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: secondID, Spec: newTestSpec(10, "p1")}, token)
 	requireCode(t, codes.ResourceExhausted, err)
 
-	requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: firstID}))
-	requireValue(c.tenant.Submit(ctx, secondID, newTestSpec(10, "p1")))
+	require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: firstID}))
+	require.Value(c.tenant.Submit(ctx, secondID, newTestSpec(10, "p1")))
 }
 
 func TestSubmitStreamLeavesAnIsolatedLeader(t *testing.T) {
@@ -221,8 +221,8 @@ func (c *testCluster) newObservedTenant(observe func(target string)) *client.Cli
 		}
 		return invoke(ctx, method, request, response, connection, options...)
 	}
-	tenant := requireValue(client.New(c.config, client.Options{
-		Token: requireValue(c.secrets.IssueToken(auth.RoleTenant, testTenant)), DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(intercept)},
+	tenant := require.Value(client.New(c.config, client.Options{
+		Token: require.Value(c.secrets.IssueToken(auth.RoleTenant, testTenant)), DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(intercept)},
 	}))
 	c.t.Cleanup(func() { tenant.Close() })
 	return tenant

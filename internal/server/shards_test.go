@@ -11,16 +11,16 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // findRequestID returns a request ID of testTenant whose home is shard.
 func (c *testCluster) findRequestID(shard uint32) string {
-	current := requireValue(directory.Load(c.nodes["s0"].config.CredentialsDirectory))
+	current := require.Value(directory.Load(c.nodes["s0"].config.CredentialsDirectory))
 	for index := 0; ; index++ {
 		if requestID := fmt.Sprintf("task-%d", index); current.FindHomes(testTenant, requestID).Current == shard {
 			return requestID
@@ -32,28 +32,28 @@ func TestEveryTaskCallFollowsThePointer(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 2, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
 	c.publishCells("p0", "p1")
-	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
-	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
-	requireValue(watch.Recv())
+	require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
+	watch := require.Value(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
+	require.Value(watch.Recv())
 	requestID := c.findRequestID(0)
 	for range 2 {
-		if task := requireValue(c.tenant.Submit(ctx, requestID, newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || task.Revision != 1 {
+		if task := require.Value(c.tenant.Submit(ctx, requestID, newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || task.Revision != 1 {
 			t.Fatalf("task = %v, expected revision 1, waiting for approval under shard 0's policy", task)
 		}
 	}
 	requireCode(t, codes.AlreadyExists, getError(c.tenant.Submit(ctx, requestID, newTestSpec(1000, "p0"))))
-	requireValue(c.tenant.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{RequestId: requestID}))
+	require.Value(c.tenant.Tasks.ExplainTask(ctx, &umbrav1.ExplainTaskRequest{RequestId: requestID}))
 	for range 2 {
-		requireValue(c.operator.Tasks.ApproveTask(ctx, &umbrav1.ApproveTaskRequest{Tenant: testTenant, RequestId: requestID, Approved: true}))
+		require.Value(c.operator.Tasks.ApproveTask(ctx, &umbrav1.ApproveTaskRequest{Tenant: testTenant, RequestId: requestID, Approved: true}))
 	}
-	requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
-	final := requireValue(c.tenant.Wait(ctx, "", requestID, nil))
-	decisions := requireValue(c.tenant.Tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{RequestId: requestID})).Decisions
+	require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
+	final := require.Value(c.tenant.Wait(ctx, "", requestID, nil))
+	decisions := require.Value(c.tenant.Tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{RequestId: requestID})).Decisions
 	if listed := collectAll(c.tenant.ListTasks(ctx, nil)); final.State != umbrav1.TaskState_TASK_STATE_CANCELLED || len(decisions) < 2 || len(listed) != 1 {
 		t.Errorf("task = %v, with %d decisions and %d listings, expected it cancelled, decided twice and listed once", final, len(decisions), len(listed))
 	}
 	for revision := uint64(0); revision < final.Revision; {
-		for _, commit := range requireValue(watch.Recv()).Commits {
+		for _, commit := range require.Value(watch.Recv()).Commits {
 			if revision++; commit.Shard != 1 || commit.Tasks[0].Revision != revision {
 				t.Fatalf("commit = %v, expected revision %d on shard 1", commit, revision)
 			}
@@ -79,26 +79,26 @@ func TestListingsAreCompleteAtEveryPageSize(t *testing.T) {
 		requests = append(requests, &umbrav1.SubmitTaskRequest{Tenant: tenant, RequestId: fmt.Sprint(index), Spec: newTestSpec(1e6)})
 		expectedCounts[tenant]++
 	}
-	requireValue(c.operator.SubmitMany(ctx, requests))
+	require.Value(c.operator.SubmitMany(ctx, requests))
 	for _, pageSize := range []int32{1, 2, 5, 100} {
 		var cells, tenants, tasks []string
 		counts := map[string]int64{}
 		readEveryPage(func(token string) string {
-			page := requireValue(c.operator.Fleet.ListCells(ctx, &umbrav1.ListCellsRequest{PageSize: pageSize, PageToken: token}))
+			page := require.Value(c.operator.Fleet.ListCells(ctx, &umbrav1.ListCellsRequest{PageSize: pageSize, PageToken: token}))
 			for _, cell := range page.Cells {
 				cells = append(cells, cell.Name)
 			}
 			return page.NextPageToken
 		})
 		readEveryPage(func(token string) string {
-			page := requireValue(c.operator.Tenants.ListUsage(ctx, &umbrav1.ListUsageRequest{PageSize: pageSize, PageToken: token}))
+			page := require.Value(c.operator.Tenants.ListUsage(ctx, &umbrav1.ListUsageRequest{PageSize: pageSize, PageToken: token}))
 			for _, usage := range page.Usage {
 				tenants, counts[usage.Tenant] = append(tenants, usage.Tenant), usage.RejectedTasks
 			}
 			return page.NextPageToken
 		})
 		readEveryPage(func(token string) string {
-			page := requireValue(c.operator.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{PageSize: pageSize, PageToken: token}))
+			page := require.Value(c.operator.Tasks.ListTasks(ctx, &umbrav1.ListTasksRequest{PageSize: pageSize, PageToken: token}))
 			for _, task := range page.Tasks {
 				tasks = append(tasks, task.RequestId)
 			}
@@ -124,24 +124,24 @@ func TestShardServesWhileShardZeroIsDown(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 2, provision.Options{ShardCount: 2, ReplicaCount: 1, Platforms: []string{"p0", "p1", "p2", "p3"}}), t.Context()
 	c.publishCells("p0", "p1")
-	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
+	cursor := require.Value(require.Value(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
 	c.killServer("s0")
 	c.killServer("s1")
 	c.startServer("s1")
 	c.waitUntilReady()
 	// A raw stream does not resume, so it must not open on a connection from before the restart.
 	c.connect()
-	watch := requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{Cursor: cursor}))
+	watch := require.Value(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{Cursor: cursor}))
 	// Three empty responses take longer than the router waits for a leader.
 	for range 3 {
-		requireValue(watch.Recv())
+		require.Value(watch.Recv())
 	}
-	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(1e6)))
-	requireValue(c.tenant.Wait(ctx, "", c.findRequestID(1), nil))
-	for len(requireValue(watch.Recv()).Commits) == 0 {
+	require.Value(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(1e6)))
+	require.Value(c.tenant.Wait(ctx, "", c.findRequestID(1), nil))
+	for len(require.Value(watch.Recv()).Commits) == 0 {
 	}
 	c.publishCells("p1")
-	requireValue(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
+	require.Value(c.operator.Fleet.DrainCell(ctx, &umbrav1.DrainCellRequest{Cell: "p1-c0"}))
 	_, err := umbrav1.NewTaskServiceClient(c.operator.Connection(1)).SubmitTask(ctx,
 		&umbrav1.SubmitTaskRequest{Tenant: testTenant, RequestId: c.findRequestID(0), Spec: newTestSpec(10)}, client.NewTokenOption(c.config.OperatorToken))
 	requireCode(t, codes.Unavailable, err)
@@ -161,7 +161,7 @@ func TestInterruptedForwardLeavesTheRequestIDUsable(t *testing.T) {
 	requireCode(t, codes.NotFound, getError(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: requestID})))
 	requireCode(t, codes.FailedPrecondition, getError(c.tenant.Submit(ctx, requestID, newTestSpec(10, "p0"))))
 	for range 2 {
-		if task := requireValue(c.tenant.Submit(ctx, requestID, second)); task.Spec.PowerWatts != 20 || task.Decision.Version != 1 {
+		if task := require.Value(c.tenant.Submit(ctx, requestID, second)); task.Spec.PowerWatts != 20 || task.Decision.Version != 1 {
 			t.Errorf("task = %v, expected the first decision on the second spec", task)
 		}
 	}
@@ -173,9 +173,9 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	c.publishCells("p0", "p9")
-	requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
+	require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{ApprovalThresholdWatts: new(900.0)}}))
 	stopAndCheck := startLoad(t, c.tenant, newTestSpec(10))
-	cursor := requireValue(requireValue(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
+	cursor := require.Value(require.Value(c.tenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{})).Recv()).Cursor
 	tenant, watchedShards := c.tenant, make(chan uint32, 1)
 	go func() {
 		defer close(watchedShards)
@@ -189,26 +189,26 @@ func TestClusterGrowsByAShardWhileServing(t *testing.T) {
 	c.joinServer("s1")
 	c.joinServer("s2")
 	for range 2 {
-		requireValue(c.operator.Cluster.AddShard(ctx, &umbrav1.AddShardRequest{Shard: 1, Servers: []string{"s1", "s0"}}))
+		require.Value(c.operator.Cluster.AddShard(ctx, &umbrav1.AddShardRequest{Shard: 1, Servers: []string{"s1", "s0"}}))
 	}
 	c.publishCells("p1", "p2", "p3")
 	requireCode(t, codes.AlreadyExists, getError(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p1", Shard: new(uint32(0))})))
-	if task := requireValue(c.tenant.Submit(ctx, "pinned", newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || <-watchedShards != 1 {
+	if task := require.Value(c.tenant.Submit(ctx, "pinned", newTestSpec(1000, "p1"))); task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL || <-watchedShards != 1 {
 		t.Errorf("task = %v, expected the new shard to decide it under the policy, and the earlier watch to show it", task)
 	}
 
 	requireCode(t, codes.OK, c.operator.SetReplicas(ctx, 1, []string{"s2"}))
-	clustertest.WaitUntil(t, "the old replicas are deleted", func() bool {
+	require.WaitUntil(t, "the old replicas are deleted", func() bool {
 		return c.nodes["s0"].server.router.Replica(1) == nil && c.nodes["s1"].server.router.Replica(1) == nil
 	})
-	requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "pinned"}))
+	require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "pinned"}))
 	stopAndCheck()
 }
 
 func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{ShardCount: 3, Platforms: []string{"p0", "p1"}}), t.Context()
-	requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
+	require.Value(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: "p2", Shard: new(uint32(1))}))
 	server := c.nodes["s0"].server
 	for _, test := range []struct {
 		spec     *ledgerpb.Spec
@@ -229,7 +229,7 @@ func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 	for _, platform := range []string{"p2", "p3"} {
 		c.publishCells(platform)
 		for index := range 16 {
-			if shard := requireValue(server.findArtifactShard(ctx, &shardpb.ArtifactKey{Name: fmt.Sprint(index)}, true)); shard != 0 {
+			if shard := require.Value(server.findArtifactShard(ctx, &shardpb.ArtifactKey{Name: fmt.Sprint(index)}, true)); shard != 0 {
 				t.Errorf("artifact %d is on shard %d, expected 0", index, shard)
 			}
 		}

@@ -13,10 +13,10 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -24,9 +24,9 @@ import (
 
 // addShard adds the next shard, with new platforms that have cells.
 func (c *testCluster) addShard(shard uint32, servers []string, platforms ...string) {
-	requireValue(c.operator.Cluster.AddShard(c.t.Context(), &umbrav1.AddShardRequest{Shard: shard, Servers: servers}))
+	require.Value(c.operator.Cluster.AddShard(c.t.Context(), &umbrav1.AddShardRequest{Shard: shard, Servers: servers}))
 	for _, platform := range platforms {
-		requireValue(c.operator.Cluster.AddPlatform(c.t.Context(), &umbrav1.AddPlatformRequest{Platform: platform, Shard: &shard}))
+		require.Value(c.operator.Cluster.AddPlatform(c.t.Context(), &umbrav1.AddPlatformRequest{Platform: platform, Shard: &shard}))
 	}
 	c.publishCells(platforms...)
 }
@@ -46,7 +46,7 @@ func listNumberedRequests(count int) (requests []*umbrav1.SubmitTaskRequest) {
 }
 
 func (c *testCluster) submitAll(requests []*umbrav1.SubmitTaskRequest) {
-	for _, result := range requireValue(c.tenant.SubmitMany(c.t.Context(), requests)) {
+	for _, result := range require.Value(c.tenant.SubmitMany(c.t.Context(), requests)) {
 		requireCode(c.t, codes.OK, result.Err)
 	}
 }
@@ -109,18 +109,18 @@ func TestRequestIDsSurviveSlotMovesAndLeaderCrashesUnderLoad(t *testing.T) {
 	for round, platforms := range [][]string{{"p2", "p3"}, {"p4", "p5", "p6", "p7"}} {
 		shard := uint32(round + 1)
 		c.addShard(shard, nil, platforms...)
-		requireValue(c.operator.Cluster.RebalanceSlots(ctx, &umbrav1.RebalanceSlotsRequest{}))
+		require.Value(c.operator.Cluster.RebalanceSlots(ctx, &umbrav1.RebalanceSlotsRequest{}))
 		// The first crash takes the mover and the old home, the second the new home.
 		leader := c.waitForLeader(2 * round)
 		c.killServer(leader)
 		c.startServer(leader)
-		requireValue(c.operator.RebalanceSlots(ctx))
+		require.Value(c.operator.RebalanceSlots(ctx))
 	}
 	requestCount := stopLoad()
 	c.submitAll(listNumberedRequests(requestCount))
 	c.requireEachTaskOnce(requestCount)
 	for shard, expected := range []uint32{256, 256, 512} {
-		if actual := requireValue(c.operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})).Shards[shard].SlotCount; actual != expected {
+		if actual := require.Value(c.operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})).Shards[shard].SlotCount; actual != expected {
 			t.Errorf("shard %d has %d slots, expected %d", shard, actual, expected)
 		}
 	}
@@ -135,16 +135,16 @@ func TestStaleServerNeitherDuplicatesNorMissesATask(t *testing.T) {
 	c.addShard(1, nil, "p2", "p3")
 	server := c.nodes["s0"].server
 	stale := server.loadView()
-	requireValue(c.operator.RebalanceSlots(ctx))
+	require.Value(c.operator.RebalanceSlots(ctx))
 	requests := listNumberedRequests(40)
 	c.submitAll(requests)
 	for _, request := range requests {
 		server.currentView.Store(stale)
-		requireValue(c.tenant.Tasks.SubmitTask(ctx, request))
+		require.Value(c.tenant.Tasks.SubmitTask(ctx, request))
 		server.currentView.Store(stale)
-		requireValue(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
+		require.Value(c.tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: request.RequestId}))
 	}
-	requireValue(server.readDirectory(ctx))
+	require.Value(server.readDirectory(ctx))
 	c.requireEachTaskOnce(len(requests))
 }
 
@@ -163,9 +163,9 @@ func TestCallsImportTheirRequestIDsDuringAMove(t *testing.T) {
 	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
 	for index, request := range requests {
 		if request.Tenant = testTenant; index%3 == 0 {
-			requireValue(direct.CancelTask(ctx, &umbrav1.CancelTaskRequest{Tenant: testTenant, RequestId: request.RequestId}, token))
+			require.Value(direct.CancelTask(ctx, &umbrav1.CancelTaskRequest{Tenant: testTenant, RequestId: request.RequestId}, token))
 		} else {
-			requireValue(direct.SubmitTask(ctx, request, token))
+			require.Value(direct.SubmitTask(ctx, request, token))
 		}
 	}
 	c.requireEachTaskOnce(len(requests))
@@ -176,13 +176,13 @@ func TestNewHomeServesWithoutTheOldOne(t *testing.T) {
 	c, ctx := startTestCluster(t, 2, provision.Options{ReplicaCount: 1}), t.Context()
 	c.publishCells("p0", "p1")
 	c.addShard(1, []string{"s1"}, "p2", "p3")
-	requireValue(c.operator.RebalanceSlots(ctx))
-	clustertest.WaitUntil(t, "s1 knows that the move has ended", func() bool {
-		stored := requireValue(directory.Load(c.nodes["s1"].config.CredentialsDirectory))
+	require.Value(c.operator.RebalanceSlots(ctx))
+	require.WaitUntil(t, "s1 knows that the move has ended", func() bool {
+		stored := require.Value(directory.Load(c.nodes["s1"].config.CredentialsDirectory))
 		return stored.SlotTableVersion == 1 && stored.CountMovingSlots() == 0
 	})
 	c.killServer("s0")
-	requireValue(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10, "p2")))
+	require.Value(c.tenant.Submit(ctx, c.findRequestID(1), newTestSpec(10, "p2")))
 }
 
 func TestShardWithoutAgentsGetsNoOverflow(t *testing.T) {
@@ -191,8 +191,8 @@ func TestShardWithoutAgentsGetsNoOverflow(t *testing.T) {
 	c.publishCells("p0", "p1")
 	c.addShard(1, nil, "p2", "p3")
 	server := c.nodes["s0"].server
-	clustertest.WaitUntil(t, "shard 1 has been probed", server.shardHealth[1].isAvailable.Load)
-	requireValue(c.tenant.Submit(t.Context(), "waiting", newTestSpec(10)))
+	require.WaitUntil(t, "shard 1 has been probed", server.shardHealth[1].isAvailable.Load)
+	require.Value(c.tenant.Submit(t.Context(), "waiting", newTestSpec(10)))
 	key := &ledgerpb.TaskKey{Tenant: testTenant, RequestId: "waiting"}
 	if _, owner, err := server.queryTask(t.Context(), key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}); err != nil || owner != 0 {
 		t.Errorf("owner = shard %d with error %v, expected the home, shard 0", owner, err)
@@ -209,7 +209,7 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 	// Each shard must be offered as an overflow, although neither has agents.
 	for shard := range 2 {
 		health := &server.shardHealth[shard]
-		clustertest.WaitUntil(t, "the probes have stopped", func() bool { return health.isProbing.CompareAndSwap(false, true) })
+		require.WaitUntil(t, "the probes have stopped", func() bool { return health.isProbing.CompareAndSwap(false, true) })
 		health.isAvailable.Store(true)
 		health.hasSchedulableCell.Store(true)
 	}
@@ -219,16 +219,16 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 			request := &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprintf("round-%d-%d", round, index), Spec: newTestSpec(10)}
 			current := server.loadView()
 			home := current.FindHomes(testTenant, request.RequestId).Current
-			requireValue(server.execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
-				Tenant: testTenant, RequestId: request.RequestId, Spec: requireValue(convert.ToLedgerSpec(request.Spec)),
+			require.Value(server.execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+				Tenant: testTenant, RequestId: request.RequestId, Spec: require.Value(convert.ToLedgerSpec(request.Spec)),
 				ForwardTo: new(1 - home), SlotTableVersion: current.SlotTableVersion,
 			}}}))
 			requests = append(requests, request)
 		}
 		for _, platform := range platforms {
-			requireValue(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform, Shard: new(uint32(0))}))
+			require.Value(c.operator.Cluster.AddPlatform(ctx, &umbrav1.AddPlatformRequest{Platform: platform, Shard: new(uint32(0))}))
 		}
-		if moved := requireValue(c.operator.RebalanceSlots(ctx)); moved.MovingSlotCount == 0 {
+		if moved := require.Value(c.operator.RebalanceSlots(ctx)); moved.MovingSlotCount == 0 {
 			t.Fatalf("round %d moved no slot", round)
 		}
 		for _, request := range requests[60*round:] {
@@ -238,7 +238,7 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 		c.submitAll(requests)
 	}
 	for _, request := range requests {
-		requireValue(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: request.RequestId}))
+		require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: request.RequestId}))
 	}
 	c.submitAll(requests)
 	c.requireEachTaskOnce(len(requests))

@@ -13,9 +13,9 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
-	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 )
 
@@ -25,12 +25,12 @@ func TestTenantAtItsCallLimitLeavesOtherTenantsServed(t *testing.T) {
 	limiter := &c.nodes["s0"].server.tenantLimiter
 	flooding, other := c.newCaller("tenant"), c.tenant
 	for range maxTenantCalls {
-		requireValue(limiter.beginCall(ctx, "holder"))
+		require.Value(limiter.beginCall(ctx, "holder"))
 	}
 	for _, method := range []string{umbrav1.TaskService_ListTasks_FullMethodName, umbrav1.TaskService_WatchTasks_FullMethodName} {
 		requireCode(t, codes.ResourceExhausted, flooding.callGRPC(ctx, method).Err())
 	}
-	requireValue(other.Submit(ctx, "served", newTestSpec(10)))
+	require.Value(other.Submit(ctx, "served", newTestSpec(10)))
 	limiter.endCall("holder", nil)
 	requireCode(t, codes.OK, flooding.callGRPC(ctx, umbrav1.TaskService_ListTasks_FullMethodName).Err())
 }
@@ -51,34 +51,34 @@ func TestTenantAtItsReceiveBudgetLeavesOtherTenantsServed(t *testing.T) {
 		return getError(tasks.GetRoutes(ctx, addPadding(&umbrav1.GetRoutesRequest{}, requestBytes), client.NewTokenOption(token)))
 	}
 	streamCtx, endStreams := context.WithCancel(ctx)
-	submissions := requireValue(tasks.SubmitTasks(streamCtx, token))
+	submissions := require.Value(tasks.SubmitTasks(streamCtx, token))
 	for index := range gateway.ReceiveBudgetBytes/requestBytes + 1 {
 		batch := &umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{RequestId: strconv.Itoa(index), Spec: newTestSpec(10)}}}
 		requireCode(t, codes.OK, submissions.Send(addPadding(batch, requestBytes)))
-		requireValue(submissions.Recv())
+		require.Value(submissions.Recv())
 	}
 	// The stream has freed each message in turn, but a watch holds its request.
 	for range gateway.ReceiveBudgetBytes / requestBytes {
-		requireValue(requireValue(tasks.WatchTasks(streamCtx, addPadding(&umbrav1.WatchTasksRequest{}, requestBytes), token)).Recv())
+		require.Value(require.Value(tasks.WatchTasks(streamCtx, addPadding(&umbrav1.WatchTasksRequest{}, requestBytes), token)).Recv())
 	}
 
 	requireCode(t, codes.ResourceExhausted, sendLargeRequest(flooding.token))
 	if body := flooding.callJSON(ctx, umbrav1.TaskService_GetRoutes_FullMethodName, false, "{}"+strings.Repeat(" ", requestBytes)); !strings.Contains(body, "resource_exhausted") {
 		t.Errorf("JSON response = %.200s, expected resource_exhausted", body)
 	}
-	requireCode(t, codes.OK, sendLargeRequest(requireValue(c.secrets.IssueToken("tenant", "other"))))
+	requireCode(t, codes.OK, sendLargeRequest(require.Value(c.secrets.IssueToken("tenant", "other"))))
 	endStreams()
-	clustertest.WaitUntil(t, "the tenant's budget is free", func() bool { return sendLargeRequest(flooding.token) == nil })
+	require.WaitUntil(t, "the tenant's budget is free", func() bool { return sendLargeRequest(flooding.token) == nil })
 }
 
 func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	rejectedSpec, submissionCount := newTestSpec(10, "unknown"), 0
-	requireValue(c.tenant.Submit(ctx, "live", newTestSpec(10)))
+	require.Value(c.tenant.Submit(ctx, "live", newTestSpec(10)))
 	setLimitAndWait := func(limitBytes int64, expected codes.Code) {
-		requireValue(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{HistoryLimitBytes: &limitBytes}}))
-		clustertest.WaitUntil(t, "a new submission gets "+expected.String(), func() bool {
+		require.Value(c.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: &umbrav1.Policy{HistoryLimitBytes: &limitBytes}}))
+		require.WaitUntil(t, "a new submission gets "+expected.String(), func() bool {
 			submissionCount++
 			return status.Code(getError(c.tenant.Submit(ctx, strconv.Itoa(submissionCount), rejectedSpec))) == expected
 		})
@@ -86,9 +86,9 @@ func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 
 	setLimitAndWait(500, codes.FailedPrecondition)
 
-	requireValue(c.tenant.Submit(ctx, "1", rejectedSpec))
-	requireValue(c.tenant.Submit(ctx, "live", newTestSpec(10)))
-	requireValue(c.operator.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: "other", RequestId: "1", Spec: rejectedSpec}))
+	require.Value(c.tenant.Submit(ctx, "1", rejectedSpec))
+	require.Value(c.tenant.Submit(ctx, "live", newTestSpec(10)))
+	require.Value(c.operator.Tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{Tenant: "other", RequestId: "1", Spec: rejectedSpec}))
 	setLimitAndWait(0, codes.OK)
 }
 
@@ -99,12 +99,12 @@ func TestScanWaitsOnlyForScansOfItsOwnTenant(t *testing.T) {
 	}
 	var scan admittedCall
 	for range maxTenantScans {
-		scan = requireValue(beginScan(t.Context(), "busy"))
+		scan = require.Value(beginScan(t.Context(), "busy"))
 	}
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
 	requireCode(t, codes.Canceled, getError(beginScan(cancelled, "busy")))
-	requireValue(beginScan(t.Context(), "other"))
+	require.Value(beginScan(t.Context(), "other"))
 	scan.end()
-	requireValue(beginScan(t.Context(), "busy"))
+	require.Value(beginScan(t.Context(), "busy"))
 }

@@ -11,24 +11,25 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 )
 
 func getTokenID(t *testing.T, holder *client.Client) string {
-	return requireValue(holder.Tokens.GetIdentity(t.Context(), &umbrav1.GetIdentityRequest{})).Info.Id
+	return require.Value(holder.Tokens.GetIdentity(t.Context(), &umbrav1.GetIdentityRequest{})).Info.Id
 }
 
 func TestOnlyLongExpiredTokensLeaveTheList(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	for _, lifetime := range []time.Duration{0, time.Hour, 3 * time.Hour} {
-		requireValue(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR, Name: lifetime.String(), Lifetime: durationpb.New(lifetime)}))
+		require.Value(c.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR, Name: lifetime.String(), Lifetime: durationpb.New(lifetime)}))
 	}
 
 	requireCode(t, codes.OK, c.nodes["s0"].server.deleteExpiredTokens(ctx, time.Now().Add(2*time.Hour)))
 
-	tokens := requireValue(c.operator.Tokens.ListTokens(ctx, &umbrav1.ListTokensRequest{})).Tokens
+	tokens := require.Value(c.operator.Tokens.ListTokens(ctx, &umbrav1.ListTokensRequest{})).Tokens
 	if expired := time.Hour.String(); len(tokens) != 2 || tokens[0].Name == expired || tokens[1].Name == expired {
 		t.Errorf("tokens = %v, expected all but %q", tokens, expired)
 	}
@@ -38,7 +39,7 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 3, provision.Options{}), t.Context()
 	createToken := func(request *umbrav1.CreateTokenRequest) *client.Client {
-		return c.operator.WithToken(requireValue(c.operator.Tokens.CreateToken(ctx, request)).Token)
+		return c.operator.WithToken(require.Value(c.operator.Tokens.CreateToken(ctx, request)).Token)
 	}
 	rotate := func(caller *client.Client, step umbrav1.KeyRotationStep, isForced bool) error {
 		return getError(caller.Tokens.RotateTokenKey(ctx, &umbrav1.RotateTokenKeyRequest{Step: step, Force: isForced}))
@@ -46,20 +47,20 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	const begin, finish = umbrav1.KeyRotationStep_KEY_ROTATION_STEP_BEGIN, umbrav1.KeyRotationStep_KEY_ROTATION_STEP_FINISH
 	oldTenant := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: testTenant})
 	revokedBefore := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR})
-	watch := requireValue(oldTenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
-	requireValue(watch.Recv())
+	watch := require.Value(oldTenant.Tasks.WatchTasks(ctx, &umbrav1.WatchTasksRequest{}))
+	require.Value(watch.Recv())
 	leakedSeed := c.nodes["s0"].server.loadView().TokenKeySeed
 
 	requireCode(t, codes.OK, errors.Join(rotate(c.operator, begin, false), rotate(c.operator, begin, false)))
 	newOperator := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_OPERATOR})
-	if info := requireValue(oldTenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info; !info.Retiring {
+	if info := require.Value(oldTenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})).Info; !info.Retiring {
 		t.Errorf("token = %v, expected it to be retiring", info)
 	}
 	requireCode(t, codes.FailedPrecondition, rotate(c.operator, finish, true))
 	requireCode(t, codes.FailedPrecondition, rotate(newOperator, finish, false))
 	revokedAfter := createToken(&umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_MONITOR})
 	revokedIDs := []string{getTokenID(t, revokedBefore), getTokenID(t, revokedAfter)}
-	requireValue(newOperator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Ids: revokedIDs}))
+	require.Value(newOperator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Ids: revokedIDs}))
 	requireCode(t, codes.OK, rotate(newOperator, finish, true))
 	for _, revoked := range []*client.Client{revokedBefore, revokedAfter} {
 		requireCode(t, codes.Unauthenticated, getError(revoked.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
@@ -76,7 +77,7 @@ func TestKeyRotationInvalidatesEarlierTokensOnlyWhenItFinishes(t *testing.T) {
 	for generation := range uint32(3) {
 		claims := auth.NewClaims(auth.RoleOperator, "old key", "", time.Now(), 0)
 		claims.KeyGeneration = generation
-		signed := c.operator.WithToken(requireValue(auth.SignToken(ed25519.NewKeyFromSeed(leakedSeed), claims)))
+		signed := c.operator.WithToken(require.Value(auth.SignToken(ed25519.NewKeyFromSeed(leakedSeed), claims)))
 		requireCode(t, codes.Unauthenticated, getError(signed.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
 	}
 	c.operator = newOperator
@@ -96,6 +97,6 @@ func TestRevocationOfAnUnknownNameFails(t *testing.T) {
 
 	offlineID := getTokenID(t, c.tenant)
 	requireCode(t, codes.NotFound, getError(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID})))
-	requireValue(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID, Force: true}))
+	require.Value(c.operator.Tokens.RevokeToken(ctx, &umbrav1.RevokeTokenRequest{Id: offlineID, Force: true}))
 	requireCode(t, codes.Unauthenticated, getError(c.tenant.Tokens.GetIdentity(ctx, &umbrav1.GetIdentityRequest{})))
 }

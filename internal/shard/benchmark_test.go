@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -37,7 +38,7 @@ func (s *discardingStore) DurableIndex() uint64       { return 0 }
 func (s *discardingStore) ListFullTenants() map[string]bool { return nil }
 
 func newBenchmarkCore(b *testing.B) *fixture {
-	f := &fixture{Core: must(NewCore(&discardingStore{}, slog.New(slog.DiscardHandler))), t: b, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}}
+	f := &fixture{Core: require.Value(NewCore(&discardingStore{}, slog.New(slog.DiscardHandler))), t: b, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}}
 	f.SetLog(f.log)
 	return f
 }
@@ -162,7 +163,7 @@ func BenchmarkRestart(b *testing.B) {
 	if err := f.records.Close(); err != nil {
 		b.Fatal(err)
 	}
-	f.Core, f.records = nil, must(store.Open(f.storeConfig))
+	f.Core, f.records = nil, require.Value(store.Open(f.storeConfig))
 	readLiveBytes := func() float64 {
 		var memory runtime.MemStats
 		runtime.GC()
@@ -171,7 +172,7 @@ func BenchmarkRestart(b *testing.B) {
 	}
 	emptyBytes := readLiveBytes()
 	for b.Loop() {
-		f.Core = must(NewCore(f.records, slog.New(slog.DiscardHandler)))
+		f.Core = require.Value(NewCore(f.records, slog.New(slog.DiscardHandler)))
 	}
 	if f.state.TaskCount() == 0 {
 		b.Fatal("no task was loaded")

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -81,7 +82,7 @@ func TestDeposedLeaderRevertsAndAppliesWhatCommitsAnyway(t *testing.T) {
 
 func TestFollowerChecksEachBatch(t *testing.T) {
 	makeBatch := func(version uint32, term uint64, transaction *ledgerpb.Transaction) []byte {
-		return must(proto.Marshal(&storepb.Batch{FormatVersion: version, Term: term, Transactions: []*ledgerpb.Transaction{transaction}}))
+		return require.Value(proto.Marshal(&storepb.Batch{FormatVersion: version, Term: term, Transactions: []*ledgerpb.Transaction{transaction}}))
 	}
 	for name, test := range map[string]struct {
 		data             []byte
@@ -108,7 +109,7 @@ func TestOutdatedLookupNeverRepeatsAFinishedTask(t *testing.T) {
 		f, _ := newLeader(t, 1)
 		commands := []*ledgerpb.Command{makeSubmit("a", "x"), makeSubmit("a", "x")}
 		commands[1].GetSubmit().Spec.Power++
-		lookup := must(f.records.FindFinishedTasks(ListRequestKeys(commands)))
+		lookup := require.Value(f.records.FindFinishedTasks(ListRequestKeys(commands)))
 		f.submit(commands[0], makeCancel("a", "x"))
 		f.settle()
 		if err := f.records.WaitUntilWritten(t.Context(), f.state.Sequence()); err != nil {

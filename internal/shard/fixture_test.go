@@ -10,6 +10,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
@@ -53,18 +54,11 @@ type fixture struct {
 	storeConfig store.Config
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func newFollower(t testing.TB) *fixture {
 	logger := slog.New(slog.DiscardHandler)
 	config := store.Config{FS: vfs.NewMem(), Directory: "store", Logger: logger}
-	records := must(store.Open(config))
-	f := &fixture{Core: must(NewCore(records, logger)), t: t, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}, records: records, storeConfig: config}
+	records := require.Value(store.Open(config))
+	f := &fixture{Core: require.Value(NewCore(records, logger)), t: t, log: &scriptedLog{now: startTime, term: 1, lastIndex: 1}, records: records, storeConfig: config}
 	t.Cleanup(func() { f.records.Close() })
 	f.SetLog(f.log)
 	return f

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
@@ -83,8 +84,8 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 	follower.requireLargeTasks("before", "after", "live")
 
 	var stream bytes.Buffer
-	snapshot := must(follower.records.OpenSnapshot())
-	must(snapshot.WriteTo(&stream))
+	snapshot := require.Value(follower.records.OpenSnapshot())
+	require.Value(snapshot.WriteTo(&stream))
 	if version := stream.Bytes()[0]; snapshot.Close() != nil || version != store.FormatVersion {
 		t.Errorf("the snapshot has version %d, expected %d", version, store.FormatVersion)
 	}
@@ -97,9 +98,9 @@ func TestLargeSpecEntersTheLogOnce(t *testing.T) {
 	if !proto.Equal(restored.state.FindTask("a", "live"), leader.state.FindTask("a", "live")) {
 		t.Errorf("the loaded task differs from the leader's")
 	}
-	feed := must(restored.records.ReadFeed(t.Context(), 0))
+	feed := require.Value(restored.records.ReadFeed(t.Context(), 0))
 	for _, transaction := range feed {
-		must(restored.records.RestoreSpecs(transaction, ""))
+		require.Value(restored.records.RestoreSpecs(transaction, ""))
 		for _, task := range transaction.Tasks {
 			if len(task.Spec.GetLabels()) == 0 {
 				t.Errorf("transaction %d of the feed lacks the spec of %s", transaction.Sequence, task.RequestId)

@@ -7,18 +7,19 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 func TestPortAcceptsAtMostItsLimitInAnySecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, err := New(Config{Fleet: scenario.NewFleet(1, 2), DataDirectory: t.TempDir(), AuthorizeCell: func(context.Context, string) error { return nil }})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		name, session := s.cells[0].name, &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}}
 		setLimit := func(limit *int64, expectedExcess int64) {
 			t.Helper()
 			draws := []*umbrav1.CellDraw{{Cell: name, MaxReceivedBytes: limit}}
-			requireNoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: name}}, Draws: draws}))
+			require.NoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: name}}, Draws: draws}))
 			if excess := s.findExcessReceptions(session, draws)[name]; excess != expectedExcess {
 				t.Errorf("excess_received_bytes = %d, expected %d", excess, expectedExcess)
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -14,11 +15,11 @@ func TestDrawIsMeteredWithPresentTransferHeatWhenTicksAreOverdue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fleet := scenario.NewFleet(1, 2)
 		s, err := New(Config{Fleet: fleet, DataDirectory: t.TempDir(), AuthorizeCell: func(context.Context, string) error { return nil }})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cell, session := &s.cells[0], &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}}
 		expectTransferHeat := func(expectedWatts float64) {
 			t.Helper()
-			requireNoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{
+			require.NoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{
 				Attachments: []*umbrav1.CellAttachment{{Cell: cell.name}},
 				Draws:       []*umbrav1.CellDraw{{Cell: cell.name, JobHeatMilliwatts: cell.jobHeatMilliwatts + 1}},
 			}))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -13,10 +14,10 @@ func TestProgramDrawsTheGreaterOfItsGrantAndItsCPUTime(t *testing.T) {
 		s, err := New(Config{
 			Fleet: scenario.NewFleet(1, 1), CoreWatts: coreWatts, DataDirectory: t.TempDir(), AuthorizeCell: func(context.Context, string) error { return nil },
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cell, session := &s.cells[0], &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}}
 
-		requireNoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{
+		require.NoError(t, s.applySenseRequest(t.Context(), session, &umbrav1.SenseRequest{
 			Attachments: []*umbrav1.CellAttachment{{Cell: cell.name}},
 			Draws: []*umbrav1.CellDraw{{Cell: cell.name, JobPowerMilliwatts: 101_000, JobHeatMilliwatts: 90_000, Programs: []*umbrav1.ProgramLoad{
 				{GrantedMilliwatts: 1_000, Millicores: 4_000}, {GrantedMilliwatts: 100_000, Millicores: 1_000},

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -27,9 +28,9 @@ func TestPublishedForecastNeverExceedsTheSensedLimit(t *testing.T) {
 	fleet := scenario.NewFleet(1, 1)
 	fleet.Orbits = &scenario.Orbits{TimeScale: 20}
 	s, err := New(Config{Fleet: fleet, DataDirectory: t.TempDir(), AuthorizeOperator: func(context.Context) error { return nil }})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, change := range [][3]float64{{1, 0.3, 0}, {3, 1, 4.3}, {20, 0.5, 7}, {40, 1, 0}} {
-		requireNoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{
+		require.NoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{
 			Header: scenario.Header{At: 3600 + change[0]}, Targets: []string{"p0"}, PowerFactor: &change[1], RampSeconds: change[2], NoticeSeconds: 100,
 		}}))
 	}
@@ -53,8 +54,8 @@ func TestPublishedForecastNeverExceedsTheSensedLimit(t *testing.T) {
 
 func TestRiseDuringStallIsSampledAtItsOwnTime(t *testing.T) {
 	s, err := New(Config{Fleet: scenario.NewFleet(1, 1), DataDirectory: t.TempDir()})
-	requireNoError(t, err)
-	requireNoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{Header: scenario.Header{At: 60}, Targets: []string{"p0"}, PowerFactor: new(2.0)}}))
+	require.NoError(t, err)
+	require.NoError(t, s.applyRecord(journalRecord{Limit: &scenario.Limit{Header: scenario.Header{At: 60}, Targets: []string{"p0"}, PowerFactor: new(2.0)}}))
 	riseTime := s.startTime.Add(time.Minute)
 	s.advance(riseTime.Add(-time.Second))
 	observer := s.addObserver(&umbrav1.ObserveRequest{})

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
@@ -102,9 +103,9 @@ func (r *testRig) start(t *testing.T) {
 	apiListener, backplaneListener := listenLoopback(t), listenLoopback(t)
 	r.config.BackplaneAddress = backplaneListener.Addr().String()
 	simulator, err := New(r.config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	connection, err := grpc.NewClient(apiListener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := grpc.NewServer()
 	simulator.RegisterServices(server)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -121,38 +122,31 @@ func (r *testRig) start(t *testing.T) {
 	t.Cleanup(r.stop)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func (r *testRig) injectLimit(t *testing.T, request *umbrav1.InjectLimitRequest) {
 	t.Helper()
 	_, err := r.control.InjectLimit(r.ctx, request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func (r *testRig) attachCell(t *testing.T, cell, transferAddress string) (umbrav1.HardwareService_SenseClient, *umbrav1.SenseResponse) {
 	t.Helper()
 	stream, err := r.hardware.Sense(r.ctx)
-	requireNoError(t, err)
-	requireNoError(t, stream.Send(&umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: cell, TransferAddress: transferAddress}}}))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: cell, TransferAddress: transferAddress}}}))
 	response, err := stream.Recv()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return stream, response
 }
 
 // observe returns a function that reads observations until its condition holds for one.
 func (r *testRig) observe(t *testing.T) func(condition func(*umbrav1.ObserveResponse) bool) {
 	stream, err := r.control.Observe(r.ctx, &umbrav1.ObserveRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	readUntil := func(condition func(*umbrav1.ObserveResponse) bool) {
 		t.Helper()
 		for {
 			response, err := stream.Recv()
-			if requireNoError(t, err); condition(response) {
+			if require.NoError(t, err); condition(response) {
 				return
 			}
 		}
@@ -179,7 +173,7 @@ func TestCutIsSensedDuringAnOutageAndPublishedAfterIt(t *testing.T) {
 	rig.injectLimit(t, &umbrav1.InjectLimitRequest{Targets: []string{"p0"}, PowerFactor: new(0.65)})
 
 	response, err := sensor.Recv()
-	if requireNoError(t, err); response.Readings[0].PowerLimitMilliwatts != 1300_000 {
+	if require.NoError(t, err); response.Readings[0].PowerLimitMilliwatts != 1300_000 {
 		t.Errorf("reading = %v, expected 1300 W", response.Readings[0])
 	}
 	rig.waitUntil(t, "the publication was resent", func() bool { rig.isDown = rig.refusalCount < 3; return !rig.isDown })
@@ -202,7 +196,7 @@ func TestChangeIsPublishedOnlyFromItsNotice(t *testing.T) {
 		})
 	}
 	_, err := rig.control.InjectHealth(rig.ctx, &umbrav1.InjectHealthRequest{Cell: "p0-c0", Degraded: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	rig.waitUntil(t, "both cells are published", func() bool { return rig.cells["p0-c0"].GetDegraded() && len(rig.cells["p0-c1"].GetForecast()) > 0 })
 
@@ -227,7 +221,7 @@ func TestRestartKeepsInjectedChangesUntilReset(t *testing.T) {
 	rig := startRig(t, nil)
 	rig.injectLimit(t, &umbrav1.InjectLimitRequest{Targets: []string{"p1-c0"}, PowerFactor: new(0.5)})
 	_, err := rig.control.InjectHealth(rig.ctx, &umbrav1.InjectHealthRequest{Cell: "p1-c0", Degraded: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rig.waitUntil(t, "the changes are published", func() bool { return rig.cells["p1-c0"].GetDegraded() })
 	rig.stop()
 	firstIncarnation := rig.requests["p1-c0"].Incarnation
@@ -239,35 +233,35 @@ func TestRestartKeepsInjectedChangesUntilReset(t *testing.T) {
 		return rig.requests["p1-c0"].Incarnation > firstIncarnation && cell.Degraded && cell.PowerLimitWatts == 1000
 	})
 	_, err = rig.control.ResetModels(rig.ctx, &umbrav1.ResetModelsRequest{StartTime: timestamppb.New(time.Now().Add(time.Minute))})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rig.waitUntil(t, "the cell is nominal", func() bool { return !rig.cells["p1-c0"].Degraded && rig.cells["p1-c0"].PowerLimitWatts == 2000 })
 }
 
 func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	rig := startRig(t, func(config *Config) { config.Fleet.BackplaneBitsPerSecond = 8e6 })
 	sourceSensor, source := rig.attachCell(t, "p0-c0", "")
-	requireNoError(t, sourceSensor.CloseSend()) // A cell without its sensor can still send.
+	require.NoError(t, sourceSensor.CloseSend()) // A cell without its sensor can still send.
 	_, _ = sourceSensor.Recv()
 	readUntil, receiver := rig.observe(t), listenLoopback(t)
 	sensor, first := rig.attachCell(t, "p1-c0", receiver.Addr().String())
-	requireNoError(t, sensor.Send(&umbrav1.SenseRequest{
+	require.NoError(t, sensor.Send(&umbrav1.SenseRequest{
 		Draws:     []*umbrav1.CellDraw{{Cell: "p1-c0", JobPowerMilliwatts: 500_000, JobHeatMilliwatts: 400_000}},
 		JobEvents: []*umbrav1.JobEvent{{Cell: "p1-c0", RequestId: "a"}},
 	}))
 	readUntil(func(response *umbrav1.ObserveResponse) bool { return len(response.JobEvents) == 1 })
 
 	sender, err := net.Dial("tcp", first.BackplaneAddress)
-	requireNoError(t, err)
-	requireNoError(t, backplane.Handshake(rig.ctx, sender, source.BackplaneKey, "p0-c0", "p1-c0"))
+	require.NoError(t, err)
+	require.NoError(t, backplane.Handshake(rig.ctx, sender, source.BackplaneKey, "p0-c0", "p1-c0"))
 	go func() {
 		defer sender.Close()
 		_, _ = sender.Write(make([]byte, 300_000))
 	}()
 	received, err := receiver.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer received.Close()
 	_, err = io.Copy(io.Discard, received)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	var byteCount, peakHeat int64
 	readUntil(func(response *umbrav1.ObserveResponse) bool {
@@ -286,7 +280,7 @@ func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 	if peakHeat == 0 || peakHeat > 50_000 {
 		t.Errorf("peak transfer heat = %d mW, expected about 45 W at most", peakHeat)
 	}
-	requireNoError(t, sensor.CloseSend())
+	require.NoError(t, sensor.CloseSend())
 	readUntil(hasSample(func(sample *umbrav1.MeterSample) bool { return !sample.Attached && sample.PowerMilliwatts == 200_000 }))
 }
 
@@ -302,9 +296,9 @@ func TestResentJobEventsAreRelayedOnce(t *testing.T) {
 		for _, requestID := range batch.requestIDs {
 			request.JobEvents = append(request.JobEvents, &umbrav1.JobEvent{Cell: "p0-c0", RequestId: requestID})
 		}
-		requireNoError(t, sensor.Send(request))
+		require.NoError(t, sensor.Send(request))
 		response, err := sensor.Recv()
-		if requireNoError(t, err); response.ConfirmedNumber != 2 {
+		if require.NoError(t, err); response.ConfirmedNumber != 2 {
 			t.Fatalf("response = %v, expected confirmed_number=2", response)
 		}
 	}
@@ -324,7 +318,7 @@ func TestResentJobEventsAreRelayedOnce(t *testing.T) {
 func TestOrbitsDriveEclipseAndThermalLimits(t *testing.T) {
 	rig := startRig(t, func(config *Config) { config.Fleet.Orbits = &scenario.Orbits{TimeScale: 3000} })
 	sensor, _ := rig.attachCell(t, "p0-c0", "")
-	requireNoError(t, sensor.Send(&umbrav1.SenseRequest{Draws: []*umbrav1.CellDraw{{Cell: "p0-c0", JobHeatMilliwatts: 1700_000}}}))
+	require.NoError(t, sensor.Send(&umbrav1.SenseRequest{Draws: []*umbrav1.CellDraw{{Cell: "p0-c0", JobHeatMilliwatts: 1700_000}}}))
 
 	rig.waitUntil(t, "an eclipse is published", func() bool { return rig.cells["p0-c1"].GetInEclipse() && len(rig.cells["p0-c1"].Forecast) > 5 })
 	rig.waitUntil(t, "only the loaded cell is derated", func() bool {
@@ -365,8 +359,8 @@ func TestCallsAreAuthorizedAndValidated(t *testing.T) {
 		_, healthError := rig.control.InjectHealth(rig.ctx, &umbrav1.InjectHealthRequest{Cell: "p9-c0"})
 		_, resetError := rig.control.ResetModels(rig.ctx, &umbrav1.ResetModelsRequest{StartTime: &timestamppb.Timestamp{}})
 		sensor, err := rig.hardware.Sense(rig.ctx)
-		requireNoError(t, err)
-		requireNoError(t, sensor.Send(&umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: "p9-c0"}}}))
+		require.NoError(t, err)
+		require.NoError(t, sensor.Send(&umbrav1.SenseRequest{Attachments: []*umbrav1.CellAttachment{{Cell: "p9-c0"}}}))
 		_, senseError := sensor.Recv()
 		for _, err := range []error{limitError, healthError, resetError, senseError} {
 			if status.Code(err) != expected {
@@ -375,7 +369,7 @@ func TestCallsAreAuthorizedAndValidated(t *testing.T) {
 		}
 	}
 	stream, err := strict.control.Observe(strict.ctx, &umbrav1.ObserveRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := stream.Recv(); status.Code(err) != codes.PermissionDenied {
 		t.Errorf("Observe error = %v, expected %v", err, codes.PermissionDenied)
 	}
@@ -421,17 +415,17 @@ func TestSecondProcessCannotTakeAttachedCell(t *testing.T) {
 	first, _ := rig.attachCell(t, "p0-c0", "first:1")
 	attachSecond := func() error {
 		stream, err := rig.hardware.Sense(rig.ctx)
-		requireNoError(t, err)
-		requireNoError(t, stream.Send(&umbrav1.SenseRequest{BootId: 2, Attachments: []*umbrav1.CellAttachment{{Cell: "p0-c0"}}}))
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&umbrav1.SenseRequest{BootId: 2, Attachments: []*umbrav1.CellAttachment{{Cell: "p0-c0"}}}))
 		_, err = stream.Recv()
 		return err
 	}
 	if err := attachSecond(); status.Code(err) != codes.AlreadyExists {
 		t.Fatalf("error of a second process = %v, expected %v", err, codes.AlreadyExists)
 	}
-	requireNoError(t, first.CloseSend())
+	require.NoError(t, first.CloseSend())
 	for err := error(nil); err == nil; {
 		_, err = first.Recv()
 	}
-	requireNoError(t, attachSecond())
+	require.NoError(t, attachSecond())
 }

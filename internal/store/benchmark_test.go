@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -58,7 +59,7 @@ func BenchmarkStore(b *testing.B) {
 			sequence++
 			transaction := &ledgerpb.Transaction{Sequence: sequence, Time: now, Tasks: []*ledgerpb.Task{task}}
 			batch.Transactions = append(batch.Transactions, transaction)
-			commit.Changes = append(commit.Changes, &ledger.Change{Transaction: transaction, Encoded: must(transaction.MarshalVT()), Tasks: []ledger.Replacement[ledgerpb.Task]{{Old: old}}})
+			commit.Changes = append(commit.Changes, &ledger.Change{Transaction: transaction, Encoded: require.Value(transaction.MarshalVT()), Tasks: []ledger.Replacement[ledgerpb.Task]{{Old: old}}})
 		}
 		keys := make([]RequestKey, tasksPerEntry)
 		for index := range keys {
@@ -75,9 +76,9 @@ func BenchmarkStore(b *testing.B) {
 		}
 		delete(exits, entryIndex)
 		lookupTime -= readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
-		must(f.FindFinishedTasks(keys))
+		require.Value(f.FindFinishedTasks(keys))
 		lookupTime += readCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
-		commit.Data = must(batch.MarshalVT())
+		commit.Data = require.Value(batch.MarshalVT())
 		f.Append(commit)
 		if sequence > 8*writeTransactions {
 			if err := f.waitFor(b.Context(), &f.written, sequence-8*writeTransactions); err != nil {

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func (f *fixture) waitForCompactions() {
@@ -46,9 +48,9 @@ func TestDiscardedFeedLeavesTheFilesAfterAFlush(t *testing.T) {
 		}
 	}
 	f.waitForCompactions()
-	must(0, f.Flush())
-	end := makeNumberKey(tableFeed, must(f.readProgress()).FeedFloor)
-	if byteCount := must(f.db.EstimateDiskUsage(makeNumberKey(tableFeed), end)); f.countRows(tableFeed) != feedSegments-1 || byteCount != 0 {
+	require.Value(0, f.Flush())
+	end := makeNumberKey(tableFeed, require.Value(f.readProgress()).FeedFloor)
+	if byteCount := require.Value(f.db.EstimateDiskUsage(makeNumberKey(tableFeed), end)); f.countRows(tableFeed) != feedSegments-1 || byteCount != 0 {
 		t.Errorf("the feed has %d rows and %d discarded bytes in files, expected %d and 0", f.countRows(tableFeed), byteCount, feedSegments-1)
 	}
 }
@@ -76,7 +78,7 @@ func TestDiscardingTheFeedCancelsNoLongCompaction(t *testing.T) {
 	f := openFixture(t, Config{FS: fs})
 	flushTask := func() {
 		f.putTask("a", fmt.Sprint(f.state.Sequence()), succeeded)
-		must(0, f.Flush())
+		require.Value(0, f.Flush())
 	}
 	for f.db.Metrics().Compact.NumInProgress == 0 {
 		flushTask()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -46,7 +47,7 @@ func TestLookupFindsEveryTaskAcrossFilterRebuilds(t *testing.T) {
 	checkLookup := func() {
 		t.Helper()
 		f.waitUntilWritten()
-		for index, task := range must(f.FindFinishedTasks(keys)).Tasks {
+		for index, task := range require.Value(f.FindFinishedTasks(keys)).Tasks {
 			if task == nil {
 				t.Fatalf("lookup misses request %d of %d", index, len(keys))
 			}

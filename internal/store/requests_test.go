@@ -5,6 +5,7 @@ import (
 	"maps"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -30,7 +31,7 @@ func TestSlotListingHasOnlyTheNewestRecordOfEachSelectedRequest(t *testing.T) {
 	actualIDs := map[uint64]bool{}
 	for page, hasMore := (Page{Size: 7}), true; hasMore; hasMore = page.Token != nil {
 		tasks, nextToken, err := f.ListSlotRequests(isSelected, page)
-		for _, task := range must(tasks, err) {
+		for _, task := range require.Value(tasks, err) {
 			actualIDs[task.Id] = true
 		}
 		page.Token = nextToken

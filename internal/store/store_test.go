@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -34,13 +35,6 @@ type fixture struct {
 	now   int64
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func openFixture(t testing.TB, config Config) *fixture {
 	t.Helper()
 	if config.FS == nil {
@@ -50,7 +44,7 @@ func openFixture(t testing.TB, config Config) *fixture {
 		config.Directory = "store"
 	}
 	config.Logger = slog.New(slog.DiscardHandler)
-	f := &fixture{Store: must(Open(config)), t: t, now: 1_000_000}
+	f := &fixture{Store: require.Value(Open(config)), t: t, now: 1_000_000}
 	t.Cleanup(f.close)
 	f.loadState()
 	return f
@@ -65,14 +59,14 @@ func (f *fixture) close() {
 
 func (f *fixture) loadState() consensus.Position {
 	f.state = ledger.NewState()
-	return must(f.Load(func(records *ledgerpb.Transaction) { f.state.Load(records) }))
+	return require.Value(f.Load(func(records *ledgerpb.Transaction) { f.state.Load(records) }))
 }
 
 func (f *fixture) commit(transaction *ledgerpb.Transaction) {
 	transaction.Sequence, transaction.Time = f.state.Sequence()+1, f.now
 	f.Append(Commit{
 		Position: consensus.Position{Index: transaction.Sequence + 1, Term: 1},
-		Data:     must(proto.Marshal(&storepb.Batch{Term: 1, Transactions: []*ledgerpb.Transaction{transaction}})),
+		Data:     require.Value(proto.Marshal(&storepb.Batch{Term: 1, Transactions: []*ledgerpb.Transaction{transaction}})),
 		Changes:  []*ledger.Change{f.state.Load(transaction)},
 	})
 }
@@ -97,7 +91,7 @@ func (f *fixture) waitUntilWritten() {
 
 func (f *fixture) findTask(tenant, requestID string) *ledgerpb.Task {
 	f.waitUntilWritten()
-	return must(f.FindTask(RequestKey{tenant, requestID}))
+	return require.Value(f.FindTask(RequestKey{tenant, requestID}))
 }
 
 func (f *fixture) countRows(table byte) (count int) {
@@ -150,7 +144,7 @@ func TestKeysThatShareBytesAreDistinct(t *testing.T) {
 	f.putTask("a", "live", pending)
 	for _, stage := range []string{"memtable", "table"} {
 		f.waitUntilWritten()
-		lookup := must(f.FindFinishedTasks(append(slices.Clone(keys), RequestKey{"a", "live"}, RequestKey{"a", ""}, RequestKey{})))
+		lookup := require.Value(f.FindFinishedTasks(append(slices.Clone(keys), RequestKey{"a", "live"}, RequestKey{"a", ""}, RequestKey{})))
 		for index, task := range lookup.Tasks {
 			expectedID := uint64(index + 1)
 			if index >= len(keys) {
@@ -172,7 +166,7 @@ func TestDecisionsAreListedOldestFirst(t *testing.T) {
 		f.now++
 		f.putTask("a", "x", status)
 	}
-	decisions := must(f.ListDecisions(f.findTask("a", "x")))
+	decisions := require.Value(f.ListDecisions(f.findTask("a", "x")))
 	for index, decision := range decisions {
 		if decision.Version != uint64(index+1) || decision.DecidedAt != int64(1_000_001+index) {
 			t.Errorf("decisions[%d] = %v", index, decision)
@@ -197,7 +191,7 @@ func TestGapInVersionsCostsNothingAndHidesNothing(t *testing.T) {
 	f.putTask("a", "x", succeeded)
 
 	var versions []uint64
-	for _, decision := range must(f.ListDecisions(f.findTask("a", "x"))) {
+	for _, decision := range require.Value(f.ListDecisions(f.findTask("a", "x"))) {
 		versions = append(versions, decision.Version)
 	}
 	if expected := []uint64{1, 1<<40 + 1, 1<<40 + 2}; !slices.Equal(versions, expected) {
@@ -322,7 +316,7 @@ func TestFeedHasNoGapUntilItsCursorExpires(t *testing.T) {
 		}
 	}
 	f.waitUntilWritten()
-	floor := must(f.readProgress()).FeedFloor
+	floor := require.Value(f.readProgress()).FeedFloor
 	if floor == 0 || floor >= count-recentCapacity {
 		t.Fatalf("feed floor = %d, expected one between 0 and the ring's", floor)
 	}
@@ -331,7 +325,7 @@ func TestFeedHasNoGapUntilItsCursorExpires(t *testing.T) {
 	}
 	for _, after := range []uint64{floor, count - recentCapacity - 1, count - recentCapacity, count - 1} {
 		for after < count {
-			for _, transaction := range must(f.ReadFeed(t.Context(), after)) {
+			for _, transaction := range require.Value(f.ReadFeed(t.Context(), after)) {
 				if after++; transaction.Sequence != after {
 					t.Fatalf("sequence = %d, expected %d", transaction.Sequence, after)
 				}
@@ -344,11 +338,11 @@ func TestSnapshotReplacesEveryRowDurably(t *testing.T) {
 	source := openFixture(t, Config{})
 	source.putTask("a", "finished", succeeded)
 	source.putTask("a", "live", pending)
-	view := must(source.OpenSnapshot())
+	view := require.Value(source.OpenSnapshot())
 	source.putTask("a", "later", pending)
 	source.waitUntilWritten()
 	var stream bytes.Buffer
-	must(view.WriteTo(&stream))
+	require.Value(view.WriteTo(&stream))
 	view.Close()
 	fs := vfs.NewCrashableMem()
 	target := openFixture(t, Config{FS: fs})
@@ -377,7 +371,7 @@ func TestSnapshotReplacesEveryRowDurably(t *testing.T) {
 		if f.findTask("a", "finished") == nil || f.findTask("a", "later") != nil || f.findTask("b", "0") != nil {
 			t.Error("the history is not the snapshot's")
 		}
-		if transactions := must(f.ReadFeed(t.Context(), 0)); len(transactions) != 2 {
+		if transactions := require.Value(f.ReadFeed(t.Context(), 0)); len(transactions) != 2 {
 			t.Errorf("the feed has %d transactions, expected 2", len(transactions))
 		}
 	}
@@ -390,8 +384,8 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 			f := openFixture(t, config)
 			f.putTask("a", "x", pending)
 			f.close()
-			for _, path := range must(filepath.Glob(filepath.Join(config.Directory, pattern))) {
-				if err := os.WriteFile(path, bytes.Repeat([]byte{'x'}, len(must(os.ReadFile(path)))), 0o600); err != nil {
+			for _, path := range require.Value(filepath.Glob(filepath.Join(config.Directory, pattern))) {
+				if err := os.WriteFile(path, bytes.Repeat([]byte{'x'}, len(require.Value(os.ReadFile(path)))), 0o600); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -399,7 +393,7 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 			if position := openFixture(t, config).loadState(); position != (consensus.Position{}) {
 				t.Errorf("position = %v, expected zero", position)
 			}
-			must(os.Stat(config.Directory + ".damaged"))
+			require.Value(os.Stat(config.Directory + ".damaged"))
 		})
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -27,7 +28,7 @@ func (f *fixture) ingestSmallTails() {
 func (f *fixture) listAllTasks(filter *storepb.TaskFilter) (all []*ledgerpb.Task) {
 	for page := (Page{Size: 17}); ; {
 		tasks, token, err := f.ListTasks(filter, page)
-		if all, page.Token = append(all, must(tasks, err)...), token; token == nil {
+		if all, page.Token = append(all, require.Value(tasks, err)...), token; token == nil {
 			return all
 		}
 	}
@@ -49,7 +50,7 @@ func (f *fixture) checkTasks(records []*ledgerpb.Task) {
 		}
 	}
 	for _, task := range expected {
-		finished := must(f.FindFinishedTasks([]RequestKey{{"a", task.RequestId}})).Tasks[0]
+		finished := require.Value(f.FindFinishedTasks([]RequestKey{{"a", task.RequestId}})).Tasks[0]
 		live, found := f.state.Task(task.Id), f.findTask("a", task.RequestId)
 		if !isEqual(found, task) || isEqual(finished, task) != (task.Status == succeeded) || (live != nil) != (task.Status == pending) {
 			f.t.Fatalf("found = %v, finished = %v, live = %v, expected %v", found, finished, live, task)
@@ -73,7 +74,7 @@ func TestTasksSurviveAgingAndCrashes(t *testing.T) {
 			f.now += random.Int64N(maxYoungAge / 10)
 			records = append(records, f.putTask("a", requestID, []ledgerpb.Status{pending, succeeded}[random.IntN(2)]))
 			if draw := random.IntN(100); draw == 0 {
-				must(0, f.Flush())
+				require.Value(0, f.Flush())
 			} else if draw < 25 {
 				f.waitUntilWritten()
 			}
@@ -105,7 +106,7 @@ func TestReadsMissNoTaskThatAgesMeanwhile(t *testing.T) {
 	reader.Go(func() {
 		for count := 0; count < taskCount && !t.Failed(); count = int(writtenCount.Load()) {
 			for index := max(0, count-8); index < count; index++ {
-				if task := must(f.FindTask(RequestKey{"a", fmt.Sprint(index)})); task == nil || len(must(f.ListDecisions(task))) != int(task.Decision.Version) {
+				if task := require.Value(f.FindTask(RequestKey{"a", fmt.Sprint(index)})); task == nil || len(require.Value(f.ListDecisions(task))) != int(task.Decision.Version) {
 					t.Errorf("task %d = %v, expected a record with all its decisions", index, task)
 				}
 			}

@@ -6,33 +6,27 @@ import (
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
-
-func mustSucceed(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newIssuer returns a function that issues the credentials of a new cluster.
 func newIssuer(t *testing.T) func(role pki.Role, cells ...string) *pki.Credentials {
 	authorityPEM, authorityKeyPEM, err := pki.GenerateAuthority()
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	authority, err := pki.ParseAuthority(authorityPEM, authorityKeyPEM)
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	return func(role pki.Role, cells ...string) *pki.Credentials {
 		key, err := pki.GenerateKey()
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		publicKey, err := pki.ParsePublicKey(key.PublicDER)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		certificatePEM, err := authority.IssueCertificate(pki.Identity{Role: role, Name: "node", Cells: cells}, nil, publicKey, time.Hour)
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		credentials, err := pki.CreateCredentials(t.TempDir(), pki.Bundle{
 			CertificatePEM: string(certificatePEM), KeyPEM: string(key.PEM), AuthoritiesPEM: string(authorityPEM),
 		})
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		return credentials
 	}
 }
@@ -41,7 +35,7 @@ func TestEachSideActsOnlyForCellsOfItsCertificate(t *testing.T) {
 	issue := newIssuer(t)
 	receiver := issue(pki.RoleAgent, "p1-c0", "p1-c1")
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	mustSucceed(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	for name, test := range map[string]struct {
 		dialer     *pki.Credentials
@@ -57,10 +51,10 @@ func TestEachSideActsOnlyForCellsOfItsCertificate(t *testing.T) {
 		"another cluster":      {newIssuer(t)(pki.RoleServer), peer.Route{TargetCell: "p1-c0"}, false},
 	} {
 		dialed, err := net.Dial("tcp", listener.Addr().String())
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		defer dialed.Close()
 		accepted, err := listener.Accept()
-		mustSucceed(t, err)
+		require.NoError(t, err)
 		defer accepted.Close()
 		// The dialer's refusal shows on the other side as a failed handshake.
 		go peer.Handshake(t.Context(), dialed, test.dialer, test.route.SourceCell, test.route.TargetCell) //nolint:errcheck

@@ -9,29 +9,24 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
 
 func countDescriptors(t *testing.T) int {
 	descriptors, err := os.ReadDir("/proc/self/fd")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return len(descriptors)
 }
 
 func TestWalkVisitsInOrderAndFollowsNoSymlink(t *testing.T) {
 	root := t.TempDir()
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.MkdirAll(filepath.Join(root, "a/b/c"), 0o700), os.MkdirAll(filepath.Join(root, "a/d"), 0o700),
 		os.Symlink("a", filepath.Join(root, "link")), os.WriteFile(filepath.Join(root, "removed"), nil, 0o600),
 	))
 	var paths []string
-	requireNoError(t, Walk(root, func(entry *Entry, err error) error {
+	require.NoError(t, Walk(root, func(entry *Entry, err error) error {
 		paths = append(paths, entry.Parent.JoinPath(entry.Name))
 		if entry.Name == "link" {
 			return os.Remove(filepath.Join(root, "removed"))
@@ -47,10 +42,10 @@ func TestTreeDeeperThanPathMaxIsWalkedAndRemovedWithFewDescriptors(t *testing.T)
 	const depth = 5_000
 	root := t.TempDir()
 	tree, err := Open(root)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var directory *Directory
 	for range depth {
-		requireNoError(t, tree.Call("create", directory, "d", func(parent int) error {
+		require.NoError(t, tree.Call("create", directory, "d", func(parent int) error {
 			return errors.Join(unix.Mkdirat(parent, "d", 0o700), unix.Mkfifoat(parent, "fifo", 0o600))
 		}))
 		directory = directory.NewChild("d")
@@ -58,7 +53,7 @@ func TestTreeDeeperThanPathMaxIsWalkedAndRemovedWithFewDescriptors(t *testing.T)
 	tree.Close()
 
 	entryCount, initialCount := 0, countDescriptors(t)
-	requireNoError(t, Walk(root, func(entry *Entry, err error) error {
+	require.NoError(t, Walk(root, func(entry *Entry, err error) error {
 		if entryCount++; entry.Depth == depth && countDescriptors(t) > initialCount+2 {
 			t.Errorf("the walk holds %d descriptors, expected at most 2", countDescriptors(t)-initialCount)
 		}
@@ -67,7 +62,7 @@ func TestTreeDeeperThanPathMaxIsWalkedAndRemovedWithFewDescriptors(t *testing.T)
 	if entryCount != 2*depth+1 {
 		t.Errorf("entry count = %d, expected %d", entryCount, 2*depth+1)
 	}
-	requireNoError(t, Remove(root))
+	require.NoError(t, Remove(root))
 	if _, err := os.Lstat(root); !errors.Is(err, fs.ErrNotExist) || countDescriptors(t) != initialCount {
 		t.Errorf("after Remove: error = %v, %d more descriptors", err, countDescriptors(t)-initialCount)
 	}
@@ -76,28 +71,28 @@ func TestTreeDeeperThanPathMaxIsWalkedAndRemovedWithFewDescriptors(t *testing.T)
 func TestCursorStaysInTreeWhenItsDirectoryIsRenamed(t *testing.T) {
 	outside := t.TempDir()
 	root := filepath.Join(outside, "root")
-	requireNoError(t, os.MkdirAll(filepath.Join(root, "a/b/c"), 0o700))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, "a/b/c"), 0o700))
 	tree, err := Open(root)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer tree.Close()
 	a := (*Directory)(nil).NewChild("a")
-	requireNoError(t, tree.Call("rename", a.NewChild("b").NewChild("c"), "", func(int) error {
+	require.NoError(t, tree.Call("rename", a.NewChild("b").NewChild("c"), "", func(int) error {
 		return os.Rename(filepath.Join(root, "a/b/c"), filepath.Join(root, "c"))
 	}))
 
-	requireNoError(t, tree.Call("mkdir", a, "new", func(parent int) error { return unix.Mkdirat(parent, "new", 0o700) }))
+	require.NoError(t, tree.Call("mkdir", a, "new", func(parent int) error { return unix.Mkdirat(parent, "new", 0o700) }))
 
 	_, err = os.Stat(filepath.Join(root, "a/new"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestRemoveOverridesModesAndKeepsTargetOfSymlink(t *testing.T) {
 	root, outside := t.TempDir(), t.TempDir()
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		os.MkdirAll(filepath.Join(root, "a/b/c"), 0o700), os.Symlink(outside, filepath.Join(root, "link")), os.Mkdir(filepath.Join(outside, "kept"), 0o700),
 		os.Chmod(filepath.Join(root, "a/b"), 0), os.Chmod(filepath.Join(root, "a"), 0o500), os.Chmod(root, 0),
 	))
-	requireNoError(t, errors.Join(Remove(root), Remove(root)))
+	require.NoError(t, errors.Join(Remove(root), Remove(root)))
 	_, err := os.Stat(filepath.Join(outside, "kept"))
 	if _, rootErr := os.Lstat(root); err != nil || !errors.Is(rootErr, fs.ErrNotExist) {
 		t.Errorf("stat of the symlink's target = %v, of the root = %v", err, rootErr)

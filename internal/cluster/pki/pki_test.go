@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 type testAuthority struct {
@@ -17,47 +19,40 @@ type testAuthority struct {
 	certificatePEM string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestAuthority(t *testing.T) testAuthority {
 	certificatePEM, keyPEM, err := GenerateAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	authority, err := ParseAuthority(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return testAuthority{authority, string(certificatePEM)}
 }
 
 func (a testAuthority) issueBundle(t *testing.T, identity Identity, lifetime time.Duration) Bundle {
 	key, err := GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	publicKey, err := ParsePublicKey(key.PublicDER)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificatePEM, err := a.IssueCertificate(identity, nil, publicKey, lifetime)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return Bundle{CertificatePEM: string(certificatePEM), KeyPEM: string(key.PEM), AuthoritiesPEM: a.certificatePEM}
 }
 
 func createTestCredentials(t *testing.T, bundle Bundle) *Credentials {
 	credentials, err := CreateCredentials(t.TempDir(), bundle)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return credentials
 }
 
 // performHandshake returns the client's identity as the server sees it, and either side's error.
 func performHandshake(t *testing.T, clientConfig, serverConfig *tls.Config) (Identity, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	clientConnection, err := net.Dial("tcp", listener.Addr().String())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer clientConnection.Close()
 	serverConnection, err := listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer serverConnection.Close()
 	clientErr := make(chan error)
 	go func() { clientErr <- tls.Client(clientConnection, clientConfig).Handshake() }()
@@ -114,11 +109,11 @@ func TestExistingConfigsFollowUpdate(t *testing.T) {
 	agent := createTestCredentials(t, oldAuthority.issueBundle(t, agentIdentity, time.Hour))
 	clientConfig, serverConfig := agent.NewClientConfig(ExpectRole(RoleServer)), server.NewServerConfig(ExpectRole(RoleAgent))
 
-	requireNoError(t, server.Update(newAuthority.issueBundle(t, serverIdentity, time.Hour)))
+	require.NoError(t, server.Update(newAuthority.issueBundle(t, serverIdentity, time.Hour)))
 	if _, err := performHandshake(t, clientConfig, serverConfig); err == nil {
 		t.Error("handshake across two authorities succeeded")
 	}
-	requireNoError(t, agent.Update(newAuthority.issueBundle(t, agentIdentity, time.Hour)))
+	require.NoError(t, agent.Update(newAuthority.issueBundle(t, agentIdentity, time.Hour)))
 	identity, err := performHandshake(t, clientConfig, serverConfig)
 	if err != nil || !identity.HasCell("p0-c0") || !identity.HasCell("p0-c1") || identity.Generation != 7 {
 		t.Errorf("identity = %+v, error = %v, expected %+v", identity, err, agentIdentity)
@@ -149,9 +144,9 @@ func TestInvalidUpdateKeepsStoredCredentials(t *testing.T) {
 		t.Fatal("Update accepted a bundle without a key")
 	}
 	loaded, err := LoadCredentials(credentials.Directory())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := os.Stat(filepath.Join(credentials.Directory(), BundleFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if loaded.Bundle().KeyPEM != bundle.KeyPEM || info.Mode().Perm() != 0o600 {
 		t.Errorf("stored key changed, or its mode is %v, expected 0600", info.Mode().Perm())
 	}

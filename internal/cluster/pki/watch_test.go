@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 func TestWatchedConnectionEndsWithItsPeersCertificate(t *testing.T) {
@@ -34,7 +36,7 @@ func TestWatchedConnectionEndsWithItsPeersCertificate(t *testing.T) {
 		}
 		untrusted, trusted := watch(retiring.issueBundle(t, agentIdentity, c.lifetime)), watch(kept.issueBundle(t, serverIdentity, time.Hour))
 
-		requireNoError(t, node.Update(bundle))
+		require.NoError(t, node.Update(bundle))
 
 		// A pipe refuses a deadline once its other end is closed.
 		for deadline := time.Now().Add(time.Minute); untrusted.SetDeadline(time.Time{}) == nil; time.Sleep(time.Millisecond) {

@@ -19,6 +19,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -72,11 +73,6 @@ func (t jobTest) requireCode(err error, expected codes.Code) {
 	}
 }
 
-func (t jobTest) requireNoError(err error) {
-	t.Helper()
-	t.requireCode(err, codes.OK)
-}
-
 func newScriptSpec(script string) *umbrav1.TaskSpec {
 	return &umbrav1.TaskSpec{
 		PowerWatts: 100, Duration: durationpb.New(2 * time.Minute), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
@@ -87,7 +83,7 @@ func newScriptSpec(script string) *umbrav1.TaskSpec {
 func (t jobTest) submit(requestID string, spec *umbrav1.TaskSpec) {
 	t.Helper()
 	_, err := t.cluster.Tenant.Submit(t.Context(), requestID, spec)
-	t.requireNoError(err)
+	require.NoError(t, err)
 }
 
 func (t jobTest) waitForState(requestID string, expected umbrav1.TaskState) *umbrav1.Task {
@@ -115,9 +111,9 @@ func (t jobTest) readLogs(requestID string, follow bool) string {
 
 // waitForLog returns the task's cell once its logs contain text.
 func (t jobTest) waitForLog(requestID, text string) (cell string) {
-	clustertest.WaitUntil(t, "the log has "+text, func() bool { return strings.Contains(t.readLogs(requestID, false), text) })
+	require.WaitUntil(t, "the log has "+text, func() bool { return strings.Contains(t.readLogs(requestID, false), text) })
 	response, err := t.cluster.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})
-	t.requireNoError(err)
+	require.NoError(t, err)
 	return response.Task.Cell
 }
 
@@ -140,7 +136,7 @@ func (t jobTest) requireResume(transfer func(context.Context, client.ProgressFun
 			cancel()
 		}
 	}), codes.Canceled)
-	t.requireNoError(transfer(t.Context(), func(doneBytes, _ int64) {
+	require.NoError(t, transfer(t.Context(), func(doneBytes, _ int64) {
 		if resumedBytes == 0 {
 			resumedBytes = doneBytes
 		}
@@ -158,7 +154,7 @@ func testTransfersResume(t jobTest) {
 		return err
 	})
 	_, err := tenant.UploadArtifact(t.Context(), "", "empty", bytes.NewReader(nil), 0, nil)
-	t.requireNoError(err)
+	require.NoError(t, err)
 	t.requireResume(func(ctx context.Context, onProgress client.ProgressFunc) error {
 		_, err := tenant.DownloadArtifact(ctx, "", "data", filepath.Join(directory, "artifact"), onProgress)
 		return err
@@ -171,7 +167,7 @@ func testTransfersResume(t jobTest) {
 	t.submit("copy", spec)
 	t.waitForState("copy", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 	outputs, err := tenant.ListOutputs(t.Context(), "", "copy")
-	t.requireNoError(err)
+	require.NoError(t, err)
 	t.requireResume(func(ctx context.Context, onProgress client.ProgressFunc) error {
 		return tenant.DownloadOutputs(ctx, "", "copy", outputs, directory, onProgress)
 	})
@@ -182,7 +178,7 @@ func testTransfersResume(t jobTest) {
 func testWrongDigest(t jobTest) {
 	artifacts := umbrav1.NewArtifactServiceClient(t.cluster.Tenant)
 	_, err := artifacts.CreateArtifact(t.Context(), &umbrav1.CreateArtifactRequest{Name: "wrong", SizeBytes: 1, Sha256: strings.Repeat("0", 64)})
-	t.requireNoError(err)
+	require.NoError(t, err)
 	_, err = artifacts.UploadArtifact(t.Context(), &umbrav1.UploadArtifactRequest{Name: "wrong", Data: []byte("x")})
 	t.requireCode(err, codes.InvalidArgument)
 	spec := newScriptSpec("true")
@@ -190,13 +186,13 @@ func testWrongDigest(t jobTest) {
 	_, err = t.cluster.Tenant.Submit(t.Context(), "incomplete-input", spec)
 	t.requireCode(err, codes.InvalidArgument)
 	_, err = artifacts.DeleteArtifact(t.Context(), &umbrav1.DeleteArtifactRequest{Name: "wrong"})
-	t.requireNoError(err)
+	require.NoError(t, err)
 }
 
 func testArtifactAccess(t jobTest) {
 	tenant, other := t.cluster.Tenant, t.cluster.Operator.WithToken(t.cluster.Config.TenantTokens["example"])
 	artifact, err := tenant.UploadArtifact(t.Context(), "", "private", strings.NewReader("secret"), 6, nil)
-	t.requireNoError(err)
+	require.NoError(t, err)
 	_, err = tenant.UploadArtifact(t.Context(), "", "private", strings.NewReader("other!"), 6, nil)
 	t.requireCode(err, codes.AlreadyExists)
 	spec := newScriptSpec("cat /umbra/inputs/private; sleep 600")
@@ -205,7 +201,7 @@ func testArtifactAccess(t jobTest) {
 	_, err = umbrav1.NewArtifactServiceClient(tenant).DeleteArtifact(t.Context(), &umbrav1.DeleteArtifactRequest{Name: "private"})
 	t.requireCode(err, codes.FailedPrecondition)
 	_, err = tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "reader"})
-	t.requireNoError(err)
+	require.NoError(t, err)
 
 	_, err = other.Submit(t.Context(), "reader", spec)
 	t.requireCode(err, codes.InvalidArgument)
@@ -226,7 +222,7 @@ func testRetry(t jobTest) {
 	t.submit("retry", spec)
 	task := t.waitForState("retry", umbrav1.TaskState_TASK_STATE_FAILED)
 	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "retry")
-	t.requireNoError(err)
+	require.NoError(t, err)
 	if logs := t.readLogs("retry", false); task.GetExitCode() != 3 || task.FailedAttempts != 2 || len(outputs) != 0 || logs != "1\n2\n" {
 		t.Errorf("task = %v, outputs = %v, logs = %q", task, outputs, logs)
 	}
@@ -247,7 +243,7 @@ func testManyOutputs(t jobTest) {
 	t.submit("many", spec)
 	checkpoint := t.waitForState("many", umbrav1.TaskState_TASK_STATE_SUCCEEDED).Checkpoint
 	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", "many")
-	t.requireNoError(err)
+	require.NoError(t, err)
 	if listed := checkpoint.NewOutputs; len(outputs) != 200 || checkpoint.OutputCount != 200 || len(listed) != 64 || listed[63].Name != "out/2099" {
 		t.Errorf("%d outputs and checkpoint = %v, expected 200, of which it lists the last 64", len(outputs), checkpoint)
 	}
@@ -300,8 +296,8 @@ func testCancelledLogs(t jobTest) {
 		t.submit(requestID, newScriptSpec(script+"; echo last; sleep 600"))
 		agent := t.cluster.FindProcess(t.waitForLog(requestID, "last"))
 		_, err := t.cluster.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: requestID})
-		t.requireNoError(err)
-		clustertest.WaitUntil(t, "the job's directories are removed", func() bool {
+		require.NoError(t, err)
+		require.WaitUntil(t, "the job's directories are removed", func() bool {
 			directories, _ := filepath.Glob(filepath.Join(agent.DataDirectory, "cells/*/jobs/*"))
 			return len(directories) == 0
 		})
@@ -328,10 +324,10 @@ func testMoveBeforeFirstCall(t jobTest) {
 // moveFrom drains cell until the task has succeeded elsewhere.
 func (t jobTest) moveFrom(cell, requestID string) {
 	_, err := t.cluster.RunCommand(t, "cell", "drain", cell)
-	t.requireNoError(err)
+	require.NoError(t, err)
 	t.waitForState(requestID, umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 	_, err = t.cluster.RunCommand(t, "cell", "restore", cell)
-	t.requireNoError(err)
+	require.NoError(t, err)
 }
 
 func testAgentRestart(t jobTest) {
@@ -342,7 +338,7 @@ func testAgentRestart(t jobTest) {
 	following.Go(func() { followed = t.readLogs("restart", true) })
 	agent := t.cluster.FindProcess(t.waitForLog("restart", "checkpointed"))
 	agent.Kill()
-	t.requireNoError(agent.Start(t.Context()))
+	require.NoError(t, agent.Start(t.Context()))
 	task := t.waitForState("restart", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
 	following.Wait()
 	expected := fmt.Sprintf("first\ncheckpointed\nresumed %d\n", task.Epoch)
@@ -374,7 +370,7 @@ func testUploadFailover(t jobTest) {
 		t.Fatalf("artifact = %v, error = %v", artifact, err)
 	}
 	_, err = t.cluster.Tenant.DownloadArtifact(t.Context(), "", "failover", path, nil)
-	t.requireNoError(err)
+	require.NoError(t, err)
 	t.requireFile(path, content)
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -37,7 +38,7 @@ func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 	} {
 		spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-c", test.command}}, Inputs: []*ledgerpb.Input{{Path: "program"}}}
 		job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, InputDirectory: t.TempDir(), StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
-		requireNoError(t, os.WriteFile(filepath.Join(job.InputDirectory, "program"), []byte(test.program), 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(job.InputDirectory, "program"), []byte(test.program), 0o644))
 
 		points, err := loadConsistentPoints(job)
 

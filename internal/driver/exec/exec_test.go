@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
@@ -133,22 +134,6 @@ func runWithWakeTimer() error {
 	return errno
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 // testJob is an instance and its host.
 type testJob struct {
 	driver.Job
@@ -226,9 +211,9 @@ func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *
 		Task: &ledgerpb.Task{Spec: spec, Epoch: 3}, Host: j,
 		StateDirectory: t.TempDir(), ResultDirectory: t.TempDir(), InputDirectory: t.TempDir(), ScratchDirectory: t.TempDir(),
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(j.InputDirectory, "input"), []byte("data"), 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(j.InputDirectory, "input"), []byte("data"), 0o644))
 	j.Instance, err = d.Start(t.Context(), j.Job)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(j.Stop)
 	j.SetPowerShare(1)
 	return j
@@ -246,15 +231,15 @@ func TestJobGetsItsEnvironmentInputsAndLogs(t *testing.T) {
 
 func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "key")
-	requireNoError(t, os.WriteFile(secretPath, nil, 0o644))
+	require.NoError(t, os.WriteFile(secretPath, nil, 0o644))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer listener.Close()
 	neighbor := osexec.CommandContext(t.Context(), "sleep", "600")
-	requireNoError(t, neighbor.Start())
+	require.NoError(t, neighbor.Start())
 	t.Cleanup(func() { _ = neighbor.Wait() })
 	inherited, err := unix.Open(filepath.Dir(secretPath), unix.O_DIRECTORY, 0) // without O_CLOEXEC
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer unix.Close(inherited)
 	for _, forbidden := range []string{
 		"cat " + secretPath, "cat /proc/1/root" + secretPath, "ls -L /proc/1/fd/3", fmt.Sprint("kill -0 ", neighbor.Process.Pid),
@@ -268,7 +253,7 @@ func TestJobSeesNothingOutsideItsSandbox(t *testing.T) {
 
 func TestDriverRefusesPrivateDirectoryThatJobsCanSee(t *testing.T) {
 	link := filepath.Join(t.TempDir(), "link")
-	requireNoError(t, os.Symlink("/usr/lib", link))
+	require.NoError(t, os.Symlink("/usr/lib", link))
 	for _, directory := range []string{"/usr/local/not-created-yet", link} {
 		if _, err := New(Config{PrivateDirectories: []string{directory}}); err == nil || !strings.Contains(err.Error(), directory) {
 			t.Errorf("error = %v, expected one that names %s", err, directory)
@@ -295,16 +280,16 @@ func TestJobOverItsLimitFails(t *testing.T) {
 
 func TestJobIsInterruptedIfAgentLacksDescriptorsForItsOutputs(t *testing.T) {
 	var limit syscall.Rlimit
-	requireNoError(t, syscall.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	require.NoError(t, syscall.Getrlimit(unix.RLIMIT_NOFILE, &limit))
 	for _, destination := range []string{"> report", "| umbra stage report"} {
 		// The data exceeds the buffers of a socket, so the agent has accepted the call by then.
 		j := startScript(t, "{ head -c 8M /dev/zero; echo > written; until test -d exhausted; do sleep 0.01; done; } "+destination,
 			func(spec *ledgerpb.Spec) { spec.OutputPaths = []string{"report"} })
-		waitUntil(t, "the job has written its data", func() bool { return j.readState("written") != "" })
-		requireNoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
-		requireNoError(t, os.Mkdir(filepath.Join(j.StateDirectory, "exhausted"), 0o755))
+		require.WaitUntil(t, "the job has written its data", func() bool { return j.readState("written") != "" })
+		require.NoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+		require.NoError(t, os.Mkdir(filepath.Join(j.StateDirectory, "exhausted"), 0o755))
 		exit := <-j.exits
-		requireNoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+		require.NoError(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &limit))
 		if exit != (driver.Exit{Interrupted: true}) {
 			t.Errorf("%s: exit = %+v, expected an interruption", destination, exit)
 		}
@@ -334,7 +319,7 @@ func TestPauseHaltsEveryProcessAndDrainsLogs(t *testing.T) {
 	j := startScript(t, `umbra spawn & setsid umbra spawn & while :; do echo x; echo x >> printed; sleep 0.001; done`)
 	for range 30 {
 		before := j.readState("file")
-		waitUntil(t, "the job writes", func() bool { return j.readState("file") != before })
+		require.WaitUntil(t, "the job writes", func() bool { return j.readState("file") != before })
 		j.pause()
 		file, log := j.readState("file"), j.readLog(joblog.Stdout)
 		time.Sleep(10 * time.Millisecond)
@@ -348,9 +333,9 @@ func TestPauseHaltsEveryProcessAndDrainsLogs(t *testing.T) {
 func TestThrottledJobAlternatesAndSuspendedJobStops(t *testing.T) {
 	j := startScript(t, `umbra inspect`)
 	j.SetPowerShare(0.3)
-	waitUntil(t, "the job was stopped three times", func() bool { return len(j.readState("stops")) >= 3 })
+	require.WaitUntil(t, "the job was stopped three times", func() bool { return len(j.readState("stops")) >= 3 })
 	j.SetPowerShare(0)
-	waitUntil(t, "the job stops writing", func() bool {
+	require.WaitUntil(t, "the job stops writing", func() bool {
 		before := j.readState("file")
 		time.Sleep(300 * time.Millisecond)
 		return j.readState("file") == before
@@ -361,7 +346,7 @@ func TestJobCannotWakeItselfWithSIGCONT(t *testing.T) {
 	j := startScript(t, "umbra wake")
 	for range 3 {
 		before := j.readLog(joblog.Stdout)
-		waitUntil(t, "the timer is set", func() bool { return j.readLog(joblog.Stdout) != before })
+		require.WaitUntil(t, "the timer is set", func() bool { return j.readLog(joblog.Stdout) != before })
 		j.pause()
 		before = j.readLog(joblog.Stdout)
 		time.Sleep(300 * time.Millisecond)
@@ -378,13 +363,13 @@ func TestThrottlingKeepsSignalsAndTheJobsOwnStops(t *testing.T) {
 		until test -e proceed; do sent=$((sent + 1)); kill -USR1 $$; echo > started; done
 		test $count = $sent; grep -q '^State:.[Tt]' /proc/$stopped/status`)
 	j.SetPowerShare(0.5)
-	waitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
+	require.WaitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
 	for range 50 {
 		j.pause()
 		j.Resume()
 		time.Sleep(2 * time.Millisecond)
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
 	j.requireSuccess()
 }
 
@@ -403,7 +388,7 @@ func TestSocketBuffersCountAsMemory(t *testing.T) {
 
 func TestStopEndsDetachedProcesses(t *testing.T) {
 	j := startScript(t, `setsid sh -c 'trap "" TERM HUP; while :; do echo x >> file; done' & sleep 600`)
-	waitUntil(t, "the job writes", func() bool { return j.readState("file") != "" })
+	require.WaitUntil(t, "the job writes", func() bool { return j.readState("file") != "" })
 	j.Stop()
 	before := j.readState("file")
 	time.Sleep(50 * time.Millisecond)
@@ -431,9 +416,9 @@ func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
 			func(spec *ledgerpb.Spec) { spec.Exec.Env[jobapi.CheckpointModeVariable] = mode })
 		j.pause()
 		before := j.isConsistent()
-		requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+		require.NoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
 		j.Resume()
-		waitUntil(t, "the job has staged an output", func() bool { return j.readState("staged") != "" })
+		require.WaitUntil(t, "the job has staged an output", func() bool { return j.readState("staged") != "" })
 		names := j.pause()
 		if actual := fmt.Sprint(before, j.isConsistent(), names); actual != expected {
 			t.Errorf("mode %q: consistency before and after a checkpoint, and outputs = %s, expected %s", mode, actual, expected)
@@ -445,7 +430,7 @@ func TestCallerThatGivesUpCannotSeparateOutputsFromState(t *testing.T) {
 	j := startScript(t, `until test -e proceed; do sleep 0.01; done
 		echo chosen > state; echo | umbra stage frame; timeout 2 umbra checkpoint || true; echo later > state; sleep 600`)
 	j.checkpointDelay.Store(int64(2500 * time.Millisecond))
-	requireNoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))
 	if names, state := <-j.checkpoints, j.checkpointedState.Load(); len(names) != 1 || state != "chosen\n" {
 		t.Errorf("checkpoint has outputs %q and state %q", names, state)
 	}
@@ -453,7 +438,7 @@ func TestCallerThatGivesUpCannotSeparateOutputsFromState(t *testing.T) {
 
 func TestDeclaredOutputsAreStagedOnlyWithExitStatusZero(t *testing.T) {
 	secretPath := filepath.Join(t.TempDir(), "key")
-	requireNoError(t, os.WriteFile(secretPath, nil, 0o644))
+	require.NoError(t, os.WriteFile(secretPath, nil, 0o644))
 	for script, expected := range map[string][]string{
 		"echo > file":                   {"tiles/1", "tiles/2", "file"},
 		"echo > file; exit 1":           nil,
@@ -480,7 +465,7 @@ func TestSignalledJobNeverDecidesTheOutcome(t *testing.T) {
 		j := startScript(t, "trap '"+handler+"' USR1; echo > started; while :; do sleep 0.01; done", func(spec *ledgerpb.Spec) {
 			spec.CheckpointMode, spec.StopSignal = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC, "SIGUSR1"
 		})
-		waitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
+		require.WaitUntil(t, "the job has started", func() bool { return j.readState("started") != "" })
 		j.Instance.(driver.Cooperating).SendStopSignal()
 		exit := <-j.exits
 		if saved := j.checkpointedState.Load(); exit != (driver.Exit{Interrupted: true}) || saved != expected || j.readState("state") != expected {
@@ -492,11 +477,11 @@ func TestSignalledJobNeverDecidesTheOutcome(t *testing.T) {
 func TestLegacyJobThatCallsAfterAnArbitraryResumeStartsAgain(t *testing.T) {
 	spec := &ledgerpb.Spec{Exec: &umbrav1.ExecJob{Command: []string{"program"}}}
 	job := driver.Job{Task: &ledgerpb.Task{Spec: spec}, StateDirectory: t.TempDir(), ResultDirectory: t.TempDir()}
-	requireNoError(t, os.WriteFile(filepath.Join(job.StateDirectory, "step"), nil, 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(job.StateDirectory, "step"), nil, 0o644))
 	// The second instance finds the marker that the call of the first has left.
 	for _, expected := range []bool{true, false} {
 		points, err := loadConsistentPoints(job)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		points.applyShare = func(float64) {}
 		if mustRestart, err := points.enter(); err != nil || mustRestart != expected || !points.isExplicit {
 			t.Errorf("mustRestart = %t, isExplicit = %t, error = %v, expected %t and true", mustRestart, points.isExplicit, err, expected)
@@ -509,7 +494,7 @@ func TestLogsKeepOnlyTheirEnd(t *testing.T) {
 	j.requireSuccess()
 	directory := filepath.Join(j.ResultDirectory, driver.LogDirectoryName)
 	entries, err := os.ReadDir(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	last, _ := os.ReadFile(filepath.Join(directory, "stdout.3.20971520"))
 	if len(entries) != joblog.MaxStreamBytes>>20+1 || string(last) != "end\n" {
 		t.Errorf("stdout and the empty stderr have %d segments, and the last is %q", len(entries), last)

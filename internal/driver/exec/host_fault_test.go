@@ -9,6 +9,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -29,12 +30,12 @@ func TestStartCanBeRepeatedAfterEveryShortageOfDescriptors(t *testing.T) {
 	d, err := New(Config{})
 	sandboxtest.SkipIfUnavailable(t, err)
 	var limit syscall.Rlimit
-	requireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
 	for descriptorLimit := uint64(0); ; descriptorLimit++ {
 		j := newUnstartedJob(t, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, "echo started")
-		requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: limit.Max}))
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorLimit, Max: limit.Max}))
 		j.Instance, err = d.Start(t.Context(), j.Job)
-		requireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
 		if err == nil {
 			j.Stop()
 			return
@@ -43,7 +44,7 @@ func TestStartCanBeRepeatedAfterEveryShortageOfDescriptors(t *testing.T) {
 			t.Fatalf("limit %d: error = %v, expected one after which the agent tries again", descriptorLimit, err)
 		}
 		j.Instance, err = d.Start(t.Context(), j.Job)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		j.SetPowerShare(1)
 		if j.requireSuccess(); j.readLog("stdout") != "started\n" {
 			t.Errorf("limit %d: stdout = %q", descriptorLimit, j.readLog("stdout"))
@@ -71,10 +72,10 @@ func TestJobNeverSeesTheFailureOfItsCallDuringAStop(t *testing.T) {
 		host := removedHost{j, make(chan struct{})}
 		j.Host = host
 		j.Instance, err = d.Start(t.Context(), j.Job)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		j.SetPowerShare(1)
 		<-host.called
-		waitUntil(t, "the job has ended", func() bool { _, hasEnded := j.Instance.(driver.Metered).GetUsage(); return hasEnded })
+		require.WaitUntil(t, "the job has ended", func() bool { _, hasEnded := j.Instance.(driver.Metered).GetUsage(); return hasEnded })
 		time.Sleep(20 * time.Millisecond)
 		j.Stop()
 		if _, err := os.Stat(j.StateDirectory + "/continued"); err == nil || len(j.exits) > 0 || j.readLog("stdout") != "" {

@@ -15,6 +15,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -49,7 +50,7 @@ done`
 // A pause is the longest gap in the job's own log.
 func BenchmarkMove(b *testing.B) {
 	var disk unix.Statfs_t
-	mustSucceed(b, unix.Statfs(os.TempDir(), &disk))
+	require.NoError(b, unix.Statfs(os.TempDir(), &disk))
 	if free, needed := int64(disk.Bavail)*disk.Bsize/1e6, int64(*moveMegabytes*(2+*moveCellCount)+1000); free < needed {
 		b.Fatalf("%s has %d MB free, expected at least %d", os.TempDir(), free, needed)
 	}
@@ -61,19 +62,19 @@ func BenchmarkMove(b *testing.B) {
 		"FILE_COUNT": strconv.Itoa(*moveFileCount), "FILE_MEGABYTES": strconv.Itoa(*moveMegabytes / *moveFileCount),
 	}
 	_, err := cluster.Tenant.Submit(b.Context(), "move", spec)
-	mustSucceed(b, err)
+	require.NoError(b, err)
 	for index, name := range []string{"first", "second"} {
 		epoch := uint64(index + 1)
 		waitForTick(b, cluster, epoch)
 		time.Sleep(2 * time.Second)
 		source, startedAt := getTask(b, cluster).Cell, time.Now()
 		_, err = cluster.RunCommand(b, "cell", "drain", source)
-		mustSucceed(b, err)
+		require.NoError(b, err)
 		resumedAt := waitForTick(b, cluster, epoch+1)
 		fmt.Printf("%s move: %.2f s, pause %.2f s, peak RSS of an agent %.0f MiB\n", name,
 			resumedAt.Sub(startedAt).Seconds(), findLongestGap(readTicks(b, cluster), startedAt).Seconds(), readPeakMebibytes(b, cluster))
 		_, err = cluster.RunCommand(b, "cell", "restore", source)
-		mustSucceed(b, err)
+		require.NoError(b, err)
 	}
 	if task, err := cluster.Tenant.Wait(b.Context(), "", "move", nil); task.GetState() != umbrav1.TaskState_TASK_STATE_SUCCEEDED || task.MoveCount != 2 {
 		b.Fatalf("task = %v, error = %v", task, err)
@@ -84,25 +85,18 @@ func readPeakMebibytes(b *testing.B, cluster *clustertest.Cluster) float64 {
 	var peakKibibytes int
 	for index := range *moveCellCount {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", cluster.FindProcess(fmt.Sprintf("p%d-c0", index)).FindProcessID()))
-		mustSucceed(b, err)
+		require.NoError(b, err)
 		_, field, _ := strings.Cut(string(status), "VmHWM:")
 		kibibytes, err := strconv.Atoi(strings.Fields(field)[0])
-		mustSucceed(b, err)
+		require.NoError(b, err)
 		peakKibibytes = max(peakKibibytes, kibibytes)
 	}
 	return float64(peakKibibytes) / 1024
 }
 
-func mustSucceed(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 func getTask(b *testing.B, cluster *clustertest.Cluster) *umbrav1.Task {
 	response, err := cluster.Tenant.Tasks.GetTask(b.Context(), &umbrav1.GetTaskRequest{RequestId: "move"})
-	mustSucceed(b, err)
+	require.NoError(b, err)
 	return response.Task
 }
 
@@ -114,7 +108,7 @@ type tick struct {
 
 func readTicks(b *testing.B, cluster *clustertest.Cluster) (ticks []tick) {
 	var text strings.Builder
-	mustSucceed(b, cluster.Tenant.ReadLogs(b.Context(), "", "move", false, func(piece *umbrav1.ReadLogsResponse) error {
+	require.NoError(b, cluster.Tenant.ReadLogs(b.Context(), "", "move", false, func(piece *umbrav1.ReadLogsResponse) error {
 		text.Write(piece.Data)
 		return nil
 	}))

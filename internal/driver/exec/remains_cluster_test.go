@@ -7,13 +7,14 @@ import (
 	"google.golang.org/grpc/codes"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
 func (t jobTest) runCommand(arguments ...string) string {
 	t.Helper()
 	output, err := t.cluster.RunCommand(t, arguments...)
-	t.requireNoError(err)
+	require.NoError(t, err)
 	return output
 }
 
@@ -51,10 +52,10 @@ func testLogsOfDrainedCell(t jobTest) {
 	t.submit("drained", newScriptSpec("echo first; umbra job checkpoint; echo last; sleep 600"))
 	cell := t.waitForLog("drained", "last")
 	_, err := t.cluster.Tenant.Tasks.CancelTask(t.Context(), &umbrav1.CancelTaskRequest{RequestId: "drained"})
-	t.requireNoError(err)
+	require.NoError(t, err)
 	t.runCommand("cell", "drain", cell)
 	agent := t.cluster.FindProcess(cell)
-	clustertest.WaitUntil(t, "the cell has no copy", func() bool {
+	require.WaitUntil(t, "the cell has no copy", func() bool {
 		response, err := t.cluster.Operator.Fleet.GetCell(t.Context(), &umbrav1.GetCellRequest{Cell: cell})
 		return err == nil && response.Cell.CopyCount == 0
 	})
@@ -64,14 +65,14 @@ func testLogsOfDrainedCell(t jobTest) {
 
 	agent.Kill()
 	var logs, loss string
-	t.requireNoError(t.cluster.Tenant.ReadLogs(t.Context(), "", "drained", false, func(piece *umbrav1.ReadLogsResponse) error {
+	require.NoError(t, t.cluster.Tenant.ReadLogs(t.Context(), "", "drained", false, func(piece *umbrav1.ReadLogsResponse) error {
 		logs, loss = logs+string(piece.Data), loss+piece.Loss
 		return nil
 	}))
 	if logs != "first\n" || !strings.Contains(loss, cell) {
 		t.Errorf("logs = %q, loss = %q, expected the checkpointed line and the name of the cell", logs, loss)
 	}
-	t.requireNoError(agent.Start(t.Context()))
+	require.NoError(t, agent.Start(t.Context()))
 	t.runCommand("cell", "restore", cell)
 }
 

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
 
@@ -13,8 +14,8 @@ import (
 func (t jobTest) downloadOutputs(requestID string) (directory string) {
 	directory = t.TempDir()
 	outputs, err := t.cluster.Tenant.ListOutputs(t.Context(), "", requestID)
-	t.requireNoError(err)
-	t.requireNoError(t.cluster.Tenant.DownloadOutputs(t.Context(), "", requestID, outputs, directory, nil))
+	require.NoError(t, err)
+	require.NoError(t, t.cluster.Tenant.DownloadOutputs(t.Context(), "", requestID, outputs, directory, nil))
 	return directory
 }
 
@@ -63,7 +64,7 @@ func testStopSignal(t jobTest) {
 			trap 'echo signalled; ` + test.handler + `' USR1; echo working; while :; do sleep 0.05 || true; done`
 		_, err := t.cluster.RunCommand(t, "task", "submit", "--tenant", clustertest.TenantName, "--id", requestID, "--power", "10W", "--duration", "2m", "--deadline", "1h",
 			"--checkpoints", test.mode, "--stop-signal", "USR1", "--stop-grace-period", test.gracePeriod, "--", "sh", "-ec", script)
-		t.requireNoError(err)
+		require.NoError(t, err)
 		t.moveFrom(t.waitForLog(requestID, "working"), requestID)
 		task, logs := t.waitForState(requestID, umbrav1.TaskState_TASK_STATE_SUCCEEDED), t.readLogs(requestID, false)
 		if !strings.HasPrefix(logs, "working\nsignalled\nfound "+test.expected+"\n") || task.MoveCount != 1 || task.FailedAttempts != 0 {

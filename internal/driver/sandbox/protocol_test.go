@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 )
 
@@ -25,9 +26,9 @@ type fakeSupervisor struct {
 // connectFakeSupervisor returns a sandbox whose supervisor process is script, which takes no part in the protocol.
 func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (*Sandbox, *fakeSupervisor) {
 	control, remoteControl, err := createControlSocket()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := newSandbox(control, exec.Command("/bin/sh", "-c", script))
-	requireNoError(t, s.supervisor.Start())
+	require.NoError(t, s.supervisor.Start())
 	go s.receiveEvents(json.NewDecoder(control))
 	go s.sendOrders(func() time.Time { return leaseExpiry })
 	t.Cleanup(func() {
@@ -39,16 +40,16 @@ func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (
 
 func (f *fakeSupervisor) awaitOrder(matches func(order) bool) (received order) {
 	f.t.Helper()
-	requireNoError(f.t, f.control.SetReadDeadline(time.Now().Add(time.Minute)))
+	require.NoError(f.t, f.control.SetReadDeadline(time.Now().Add(time.Minute)))
 	for {
-		if requireNoError(f.t, f.decoder.Decode(&received)); matches(received) {
+		if require.NoError(f.t, f.decoder.Decode(&received)); matches(received) {
 			return received
 		}
 	}
 }
 
 func (f *fakeSupervisor) sendEvent(e event) {
-	requireNoError(f.t, json.NewEncoder(f.control).Encode(e))
+	require.NoError(f.t, json.NewEncoder(f.control).Encode(e))
 }
 
 func TestOrderHoldsEverySettingAndNeverExtendsTheLease(t *testing.T) {
@@ -78,12 +79,12 @@ func TestReportOfEarlierPauseDoesNotEndLaterOne(t *testing.T) {
 	supervisor.awaitOrder(func(o order) bool { return o.PauseNumber == 2 })
 
 	supervisor.sendEvent(event{PauseNumber: 1, Usage: &driver.Usage{Age: 1}})
-	waitUntil(t, "the event has arrived", func() bool { usage, _ := s.GetUsage(); return usage.Age == 1 })
+	require.WaitUntil(t, "the event has arrived", func() bool { usage, _ := s.GetUsage(); return usage.Age == 1 })
 	if err := s.Pause(cancelled); !errors.Is(err, context.Canceled) {
 		t.Errorf("Pause = %v after the report of the first pause, expected %v", err, context.Canceled)
 	}
 	supervisor.sendEvent(event{PauseNumber: 2})
-	requireNoError(t, s.Pause(t.Context()))
+	require.NoError(t, s.Pause(t.Context()))
 }
 
 func TestExitEventCarriesTheFinalUsage(t *testing.T) {
@@ -102,7 +103,7 @@ func TestSupervisorThatEndsWithoutExitEventIsNoSuccess(t *testing.T) {
 	for script, isHostFault := range map[string]bool{"exit 0": false, "exit 2": false, "kill -KILL $$": true} {
 		s, supervisor := connectFakeSupervisor(t, script, time.Now())
 		_, err := supervisor.control.WriteString(`{"Exit": {"Code": 0`)
-		requireNoError(t, errors.Join(err, supervisor.control.Close()))
+		require.NoError(t, errors.Join(err, supervisor.control.Close()))
 
 		if exit := s.Wait(); !strings.Contains(exit.Failure, "ended unexpectedly") || exit.IsHostFault != isHostFault {
 			t.Errorf("%s: exit = %+v, expected a failure with IsHostFault=%t", script, exit, isHostFault)

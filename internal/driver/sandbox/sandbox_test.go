@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 )
 
@@ -42,22 +43,6 @@ var probeHost = sync.OnceValue(func() error {
 	return cmp.Or(err, Probe(false))
 })
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
-
 type testProgram struct {
 	*Sandbox
 	t                     *testing.T
@@ -70,13 +55,13 @@ func createProgram(t *testing.T, source string, memoryBytes, storageBytes int64)
 	sandboxtest.SkipIfUnavailable(t, probeHost())
 	p := testProgram{t: t, directory: t.TempDir(), outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(p.outputPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer output.Close()
 	p.Sandbox, err = Start(t.Context(), Spec{
 		Command: []string{pythonPath, "-uc", prelude + source}, StateDirectory: p.directory, MemoryBytes: memoryBytes, StorageBytes: storageBytes,
 		GetLeaseExpiry: func() time.Time { return time.Now().Add(time.Minute) },
 	}, output, output)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(p.Kill)
 	return p
 }
@@ -101,7 +86,7 @@ func (p testProgram) pause() {
 	p.t.Helper()
 	ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
 	defer cancel()
-	requireNoError(p.t, p.Pause(ctx))
+	require.NoError(p.t, p.Pause(ctx))
 }
 
 // expectViolations runs each program, and expects a failure that names limitName.
@@ -229,7 +214,7 @@ while True:
     os.wait()`, 1<<30, 1<<20)
 	for index := range 60 {
 		before := p.readOutput()
-		waitUntil(t, "the job writes", func() bool { return p.readOutput() != before })
+		require.WaitUntil(t, "the job writes", func() bool { return p.readOutput() != before })
 		time.Sleep(time.Duration(index%20) * time.Millisecond)
 		p.pause()
 		before = p.readOutput()
@@ -245,14 +230,14 @@ func TestPauseCompletesWhileVforkChildIsBlocked(t *testing.T) {
 os.mkfifo("fifo")
 os.posix_spawn("/bin/true", ["true"], {}, file_actions=[
     (os.POSIX_SPAWN_OPEN, 3, "blocked", os.O_CREAT, 0o600), (os.POSIX_SPAWN_OPEN, 0, "fifo", os.O_RDONLY, 0)])`, 1<<30, 1<<20)
-	waitUntil(t, "the child is blocked", func() bool { _, err := os.Stat(p.directory + "/blocked"); return err == nil })
+	require.WaitUntil(t, "the child is blocked", func() bool { _, err := os.Stat(p.directory + "/blocked"); return err == nil })
 	p.pause()
 }
 
 func TestKillDoesNotResumeStoppedJob(t *testing.T) {
 	for range 10 {
 		p := startProgram(t, "os.fork(); os.fork()\nwhile True: os.write(1, b'x')", 1<<30, 1<<20)
-		waitUntil(t, "the job writes", func() bool { return p.readOutput() != "" })
+		require.WaitUntil(t, "the job writes", func() bool { return p.readOutput() != "" })
 		p.pause()
 		before := len(p.readOutput())
 		if p.Kill(); len(p.readOutput()) != before {
@@ -271,7 +256,7 @@ func TestBusyJobIsHeldToItsCoreLimit(t *testing.T) {
 			p := createProgram(t, work, 1<<30, 1<<20)
 			p.SetCoreLimit(coreLimit)
 			p.SetShare(1)
-			waitUntil(t, "the job has used 0.5 s", func() bool { usage, _ := p.GetUsage(); return usage.CPUTime > 500*time.Millisecond })
+			require.WaitUntil(t, "the job has used 0.5 s", func() bool { usage, _ := p.GetUsage(); return usage.CPUTime > 500*time.Millisecond })
 			if usage, _ := p.GetUsage(); usage.CPUTime > scaleDuration(usage.Age, coreLimit)+toleratedTime {
 				t.Errorf("usage = %+v, expected at most %g cores", usage, coreLimit)
 			}
@@ -293,7 +278,7 @@ print(sum(os.times()[:4]))`, 1<<30, 1<<20)
 	p.requireSuccess()
 	var seconds float64
 	_, err := fmt.Sscan(p.readOutput(), &seconds)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	usage, _ := p.GetUsage()
 	if measured := usage.CPUTime.Seconds(); measured < seconds || measured > 1.2*seconds+0.1 || usage.PeakMemoryBytes < 50<<20 || usage.PeakMemoryBytes > 70<<20 {
 		t.Errorf("usage = %+v, expected %g s and a little over 50 MiB", usage, seconds)
@@ -326,9 +311,9 @@ libc.pthread_attr_setstacksize(attributes, ctypes.c_size_t(1 << 17))
 while count < 5000 and libc.pthread_create(ctypes.byref(thread), attributes, libc.pause, None) == 0: count += 1
 print(count)
 hold()`, 1<<30, 1<<20)
-	waitUntil(t, "the job is at its limit", func() bool { return strings.HasSuffix(p.readOutput(), "\n") })
+	require.WaitUntil(t, "the job is at its limit", func() bool { return strings.HasSuffix(p.readOutput(), "\n") })
 	var supervisorLimit unix.Rlimit
-	requireNoError(t, unix.Prlimit(p.supervisor.Process.Pid, unix.RLIMIT_NPROC, nil, &supervisorLimit))
+	require.NoError(t, unix.Prlimit(p.supervisor.Process.Pid, unix.RLIMIT_NPROC, nil, &supervisorLimit))
 	if count := parseInteger(strings.TrimSpace(p.readOutput())); count == 0 || count > MaxProcessCount || supervisorLimit.Cur <= MaxProcessCount {
 		t.Errorf("the job has %q threads, and the supervisor a limit of %d, expected %d to separate them", p.readOutput(), supervisorLimit.Cur, MaxProcessCount)
 	}

@@ -6,6 +6,8 @@ import (
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 const allowed = unix.SECCOMP_RET_ALLOW
@@ -16,7 +18,7 @@ func failsWith(errno unix.Errno) uint32 { return unix.SECCOMP_RET_ERRNO | uint32
 func evaluateFilter(t *testing.T, f filter, architecture, number uint32, arguments ...uint64) uint32 {
 	t.Helper()
 	machine, err := bpf.NewVM(f.buildProgram())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The virtual machine loads each word in network byte order.
 	data := make([]byte, argumentsOffset+6*8)
 	binary.BigEndian.PutUint32(data[numberOffset:], number)
@@ -26,7 +28,7 @@ func evaluateFilter(t *testing.T, f filter, architecture, number uint32, argumen
 		binary.BigEndian.PutUint32(data[argumentsOffset+8*index+4:], uint32(argument>>32))
 	}
 	verdict, err := machine.Run(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return uint32(verdict)
 }
 

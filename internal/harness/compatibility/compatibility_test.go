@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -99,7 +100,7 @@ func TestRecordRelease(t *testing.T) {
 	c.require(server.Start(ctx))
 	_, err := c.Tenant.Submit(ctx, "running", newSpec(year))
 	c.require(err)
-	clustertest.WaitUntil(t, "the job has two checkpoints", func() bool { return c.getTask("running").Checkpoint.GetOutputCount() >= 2 })
+	require.WaitUntil(t, "the job has two checkpoints", func() bool { return c.getTask("running").Checkpoint.GetOutputCount() >= 2 })
 
 	content := t.TempDir()
 	c.run("backup", "create", filepath.Join(content, "ledger.backup"))
@@ -129,7 +130,7 @@ func TestEveryReleasedDataDirectoryOpens(t *testing.T) {
 			c.replaceData(os.DirFS(content))
 
 			c.checkFinishedWork()
-			clustertest.WaitUntil(t, "the stored job resumes and commits a later output", func() bool {
+			require.WaitUntil(t, "the stored job resumes and commits a later output", func() bool {
 				checkpoint := c.getTask("running").Checkpoint
 				return checkpoint.GetEpoch() > 1 && checkpoint.GetOutputCount() > 2
 			})

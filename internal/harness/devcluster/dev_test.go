@@ -17,34 +17,28 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // startCommand starts a process that the test's end kills. The channel closes when it has exited.
 func startCommand(t *testing.T, argv ...string) (*exec.Cmd, <-chan struct{}) {
 	command, exited := exec.Command(argv[0], argv[1:]...), make(chan struct{})
 	command.Stderr = t.Output()
-	requireNoError(t, command.Start())
+	require.NoError(t, command.Start())
 	go func() { _ = command.Wait(); close(exited) }()
 	t.Cleanup(func() { _ = command.Process.Signal(syscall.SIGTERM); <-exited })
 	return command, exited
 }
 
 func waitForConfig(t *testing.T, directory string) (config *client.Config, tenant *client.Client) {
-	clustertest.WaitUntil(t, "cluster.json exists", func() bool {
+	require.WaitUntil(t, "cluster.json exists", func() bool {
 		config, _ = client.LoadConfig(filepath.Join(directory, devcluster.ConfigFileName))
 		return config != nil
 	})
 	tenant, err := client.New(config, client.Options{Token: config.TenantTokens["example"]})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { tenant.Close() })
 	return config, tenant
 }
@@ -54,8 +48,8 @@ func runTask(t *testing.T, tenant *client.Client, requestID string) {
 		PowerWatts: 100, Duration: durationpb.New(200 * time.Millisecond), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
 		Driver: &umbrav1.TaskSpec_Synthetic{Synthetic: &umbrav1.SyntheticJob{}},
 	})
-	requireNoError(t, err)
-	clustertest.WaitUntil(t, requestID+" succeeds", func() bool {
+	require.NoError(t, err)
+	require.WaitUntil(t, requestID+" succeeds", func() bool {
 		response, _ := tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})
 		return response.GetTask().GetState() == umbrav1.TaskState_TASK_STATE_SUCCEEDED
 	})
@@ -81,12 +75,12 @@ func TestDevRestartsFromArgvAndResumes(t *testing.T) {
 	}
 
 	server := config.Processes[0]
-	requireNoError(t, syscall.Kill(server.PID, syscall.SIGKILL))
-	clustertest.WaitUntil(t, "the server is gone", func() bool { return errors.Is(syscall.Kill(server.PID, 0), syscall.ESRCH) })
+	require.NoError(t, syscall.Kill(server.PID, syscall.SIGKILL))
+	require.WaitUntil(t, "the server is gone", func() bool { return errors.Is(syscall.Kill(server.PID, 0), syscall.ESRCH) })
 	_, serverExited := startCommand(t, server.Argv...)
 	runTask(t, tenant, "after-restart")
 
-	requireNoError(t, dev.Process.Signal(syscall.SIGINT))
+	require.NoError(t, dev.Process.Signal(syscall.SIGINT))
 	<-devExited
 	<-serverExited
 	if !dev.ProcessState.Success() || slices.ContainsFunc(config.Processes, isRunning) {
@@ -100,8 +94,8 @@ func TestDevRestartsFromArgvAndResumes(t *testing.T) {
 	config, _ = waitForConfig(t, directory)
 	runTask(t, tenant, "after-resume")
 	_, err := tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: "first"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
-	requireNoError(t, dev.Process.Kill())
-	clustertest.WaitUntil(t, "the processes of a killed umbra dev are gone", func() bool { return !slices.ContainsFunc(config.Processes, isRunning) })
+	require.NoError(t, dev.Process.Kill())
+	require.WaitUntil(t, "the processes of a killed umbra dev are gone", func() bool { return !slices.ContainsFunc(config.Processes, isRunning) })
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -69,12 +70,12 @@ func TestTasksThatExpireDuringAnOutageAreRejectedWithinFiveSeconds(t *testing.T)
 			t.Fatal(err)
 		}
 	}
-	clustertest.WaitUntil(t, "a quorum answers", func() bool {
+	require.WaitUntil(t, "a quorum answers", func() bool {
 		_, err := cluster.Tenant.Tasks.GetTask(ctx, &umbrav1.GetTaskRequest{RequestId: "task-0"})
 		return err == nil
 	})
 	quorumTime := time.Now()
-	clustertest.WaitUntil(t, "only the fillers are unfinished", func() bool {
+	require.WaitUntil(t, "only the fillers are unfinished", func() bool {
 		response, err := cluster.Tenant.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{})
 		return err == nil && response.Load.GetLiveTasks() <= cellCount
 	})

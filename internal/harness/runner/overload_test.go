@@ -18,6 +18,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -53,7 +54,7 @@ func newFlood(t *testing.T, cluster *clustertest.Cluster) *flood {
 	f := &flood{t: t, cluster: cluster}
 	for index := range floodTenantCount {
 		created, err := cluster.Operator.Tokens.CreateToken(t.Context(), &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: fmt.Sprint("flood-", index)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.tokens = append(f.tokens, client.NewTokenOption(created.Token))
 	}
 	return f
@@ -152,8 +153,8 @@ func measureLatency(t *testing.T, cluster *clustertest.Cluster) time.Duration {
 func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *simulatorClient, platform string) time.Duration {
 	start := time.Now()
 	_, err := hardware.InjectLimit(t.Context(), &umbrav1.InjectLimitRequest{Targets: []string{platform}, PowerFactor: new(0.5)})
-	requireNoError(t, err)
-	clustertest.WaitUntil(t, "the cut has committed", func() bool {
+	require.NoError(t, err)
+	require.WaitUntil(t, "the cut has committed", func() bool {
 		for cell, err := range cluster.Operator.ListCells(t.Context(), platform) {
 			if err != nil || cell.PowerLimitWatts > 1000 || cell.ReservedPowerWatts > 1000 {
 				return false
@@ -170,11 +171,11 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "1")
 	cluster := clustertest.Start(t, devcluster.NewShape(3, 2))
 	hardware, err := dialSimulator(cluster.Config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer hardware.connection.Close()
 	for index := range 6 {
 		_, err := cluster.Tenant.Submit(t.Context(), fmt.Sprint("filler-", index), newSpec(1500, time.Hour, 2*time.Hour))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	f := newFlood(t, cluster)
 	normalLatency, capacity := measureLatency(t, cluster), f.measureCapacity()
@@ -224,18 +225,18 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 
 func readGauge(t *testing.T, config *client.Config, endpoint, name string) (value float64) {
 	tlsConfig, err := config.LoadTLS()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, endpoint+"/metrics", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+config.OperatorToken)
 	response, err := (&http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}).RoundTrip(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, sample, _ := strings.Cut(string(metrics), "\n"+name+" ")
 	_, err = fmt.Sscan(sample, &value)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return value
 }
 

@@ -18,6 +18,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -79,7 +80,7 @@ func listPrograms() (programs []program) {
 
 func (p program) buildJob(t *testing.T) *umbrav1.ExecJob {
 	source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	interpreter := map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)]
 	return &umbrav1.ExecJob{Command: []string{interpreter, "-c", string(source)}, Env: p.env}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -33,7 +34,7 @@ func TestDelayedReorderedAndStalePublicationsNeverRaiseLimit(t *testing.T) {
 	cluster := clustertest.Start(t, devcluster.NewShape(1, 1))
 	for index := range 16 {
 		_, err := cluster.Tenant.Submit(t.Context(), fmt.Sprint("job-", index), newSpec(100, time.Hour, 9*time.Hour))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	// publish returns the cell as it is after the acknowledgement.
 	publish := func(incarnation, sequence uint64, powerWatts float64, validity time.Duration) *umbrav1.Cell {
@@ -71,7 +72,7 @@ func TestDelayedReorderedAndStalePublicationsNeverRaiseLimit(t *testing.T) {
 
 	// The newest publication counts only while it is valid. The repetitions are dropped, and so do not renew it.
 	publish(falseIncarnation, lastSequence+1, computeLimit(lastSequence), time.Second)
-	clustertest.WaitUntil(t, "the limit has fallen back", func() bool {
+	require.WaitUntil(t, "the limit has fallen back", func() bool {
 		cell := publish(falseIncarnation, lastSequence+1, 2000, time.Hour)
 		return cell.GetTelemetryStale() && cell.PowerLimitWatts < computeLimit(lastSequence)
 	})
@@ -84,6 +85,6 @@ func restartServers(t *testing.T, cluster *clustertest.Cluster) {
 		process.Kill()
 	}
 	for _, process := range processes {
-		requireNoError(t, process.Start(t.Context()))
+		require.NoError(t, process.Start(t.Context()))
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
@@ -37,16 +38,9 @@ func startWatchedCluster(t *testing.T, watchHistory string) *watchedCluster {
 	observer, err := client.New(cluster.Config, client.Options{DialOptions: []grpc.DialOption{
 		grpc.WithContextDialer(dialAsObserver), grpc.WithInitialWindowSize(64 << 10),
 	}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { observer.Close() })
 	return &watchedCluster{Cluster: cluster, t: t, observer: observer}
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func newSpec(powerWatts float64, duration, relativeDeadline time.Duration) *umbrav1.TaskSpec {
@@ -70,9 +64,9 @@ func (c *watchedCluster) submitTasks(count int) {
 			requests = append(requests, newOversizedRequest(fmt.Sprint(c.submittedCount)))
 		}
 		results, err := c.Tenant.SubmitMany(c.t.Context(), requests)
-		requireNoError(c.t, err)
+		require.NoError(c.t, err)
 		for _, result := range results {
-			requireNoError(c.t, result.Err)
+			require.NoError(c.t, result.Err)
 		}
 	}
 }
@@ -80,7 +74,7 @@ func (c *watchedCluster) submitTasks(count int) {
 // findFollower returns the index of a server that does not lead.
 func (c *watchedCluster) findFollower() (serverIndex int) {
 	cluster, err := c.Operator.Cluster.GetCluster(c.t.Context(), &umbrav1.GetClusterRequest{})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return slices.IndexFunc(c.Processes, func(process *devcluster.Process) bool { return process.Name != cluster.Shards[0].Leader })
 }
 
@@ -96,7 +90,7 @@ type watcher struct {
 // startWatcher returns a watcher at the present, which reads nothing more until it is told to.
 func (c *watchedCluster) startWatcher(serverIndex int) *watcher {
 	w := &watcher{watchedCluster: c, serverIndex: serverIndex, seenCount: c.submittedCount}
-	clustertest.WaitUntil(c.t, "the watch has a cursor", func() bool { return w.readResponse() == nil })
+	require.WaitUntil(c.t, "the watch has a cursor", func() bool { return w.readResponse() == nil })
 	return w
 }
 
@@ -133,7 +127,7 @@ func (w *watcher) readResponse() (err error) {
 
 // catchUp reads until it has seen every task or its cursor has expired, and reports which.
 func (w *watcher) catchUp() (isExpired bool) {
-	clustertest.WaitUntil(w.t, "the watcher has seen every task", func() bool {
+	require.WaitUntil(w.t, "the watcher has seen every task", func() bool {
 		var err error
 		for deadline := time.Now().Add(time.Second); err == nil && w.seenCount < w.submittedCount && time.Now().Before(deadline); {
 			err = w.readResponse()
@@ -166,7 +160,7 @@ func TestStalledWatcherGetsEveryCommitThatIsRetained(t *testing.T) {
 	// After a restart, the commits come from the disk alone.
 	process := cluster.Processes[stalled.serverIndex]
 	process.Kill()
-	requireNoError(t, process.Start(t.Context()))
+	require.NoError(t, process.Start(t.Context()))
 	disconnected.requireAllTasks()
 }
 
@@ -176,7 +170,7 @@ func TestWatcherThatStallsAcrossCompactionIsToldThatItsCursorExpired(t *testing.
 	cluster.submitTasks(stallTaskCount / 2)
 	reference := cluster.startWatcher(stalled.serverIndex)
 	// The store discards history in steps, one for each of its writes.
-	clustertest.WaitUntil(t, "the server has discarded the first tasks' commits", func() bool {
+	require.WaitUntil(t, "the server has discarded the first tasks' commits", func() bool {
 		cluster.submitTasks(1000)
 		return status.Code(reference.moveTo(stalled.serverIndex).readResponse()) == codes.OutOfRange
 	})
@@ -193,7 +187,7 @@ func TestWatcherResumesOnLaggingServerWithoutGapOrRepetition(t *testing.T) {
 	cluster := startWatchedCluster(t, "512MiB")
 	laggingIndex := cluster.findFollower()
 	lagging, current := cluster.Processes[laggingIndex], cluster.startWatcher((laggingIndex+1)%3)
-	setState := func(state fault.State) { requireNoError(t, lagging.GetController().SetState(t.Context(), state)) }
+	setState := func(state fault.State) { require.NoError(t, lagging.GetController().SetState(t.Context(), state)) }
 	causes := []struct {
 		name       string
 		begin, end func()
@@ -201,8 +195,8 @@ func TestWatcherResumesOnLaggingServerWithoutGapOrRepetition(t *testing.T) {
 		{"isolation", func() { setState(fault.State{BlockInbound: true, BlockOutbound: true, ReachableHost: observerHost}) }, func() { setState(fault.State{}) }},
 		{"stalled disk", func() { setState(fault.State{SyncDelay: time.Hour}) }, func() { setState(fault.State{}) }},
 		{"empty disk", lagging.Kill, func() {
-			requireNoError(t, checkpoint.RemoveTree(lagging.DataDirectory))
-			requireNoError(t, lagging.Start(t.Context()))
+			require.NoError(t, checkpoint.RemoveTree(lagging.DataDirectory))
+			require.NoError(t, lagging.Start(t.Context()))
 		}},
 	}
 	for _, cause := range causes {

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 )
@@ -47,7 +48,7 @@ func (c testCluster) submit(requestID string, duration time.Duration) {
 
 func (c testCluster) waitForTask(requestID, description string, condition func(*umbrav1.Task) bool) (task *umbrav1.Task) {
 	c.Helper()
-	clustertest.WaitUntil(c.T, requestID+" "+description, func() bool {
+	require.WaitUntil(c.T, requestID+" "+description, func() bool {
 		response, err := c.Tenant.Tasks.GetTask(c.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})
 		task = response.GetTask()
 		return err == nil && condition(task)
@@ -109,7 +110,7 @@ func TestRestoreAdoptsNewerCheckpointsAndReportsLosses(t *testing.T) {
 	c.restoreServers(backupPath)
 
 	response := &umbrav1.FinishRestoreResponse{}
-	clustertest.WaitUntil(t, "the restore finishes", func() bool {
+	require.WaitUntil(t, "the restore finishes", func() bool {
 		output, err := c.RunCommand(t, "backup", "finish", "--json")
 		return err == nil && protojson.Unmarshal([]byte(output), response) == nil
 	})

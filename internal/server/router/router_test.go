@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
@@ -44,13 +45,6 @@ type testServer struct {
 	directory string
 	isStopped atomic.Bool
 	stop      func()
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func startCluster(t *testing.T) *testCluster {
@@ -77,7 +71,7 @@ func startCluster(t *testing.T) *testCluster {
 		server := grpc.NewServer()
 		s.RegisterPeerService(server)
 		go func() { _ = server.Serve(s.listener) }() // It ends with Stop.
-		connections[name] = must(grpc.NewClient("passthrough:///"+name, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		connections[name] = require.Value(grpc.NewClient("passthrough:///"+name, grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return s.listener.DialContext(ctx) })))
 		s.stop = sync.OnceFunc(func() {
 			s.isStopped.Store(true)
@@ -230,9 +224,9 @@ func TestReplicaRecoversFromCorruptionFoundWhileRunning(t *testing.T) {
 	if err := errors.Join(damaged.Store().WaitUntilWritten(t.Context(), task.Id), damaged.Store().Flush()); err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range must(filepath.Glob(filepath.Join(s.directory, "store", "*.sst"))) {
-		file := must(os.OpenFile(path, os.O_WRONLY, 0))
-		must(file.Write(make([]byte, must(file.Stat()).Size())))
+	for _, path := range require.Value(filepath.Glob(filepath.Join(s.directory, "store", "*.sst"))) {
+		file := require.Value(os.OpenFile(path, os.O_WRONLY, 0))
+		require.Value(file.Write(make([]byte, require.Value(file.Stat()).Size())))
 		file.Close()
 	}
 	if _, err := damaged.Store().FindObject(1); err == nil {

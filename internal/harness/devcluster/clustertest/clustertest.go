@@ -15,7 +15,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
@@ -110,14 +109,4 @@ func (c *Cluster) RunCommand(t testing.TB, arguments ...string) (string, error) 
 		err = fmt.Errorf("umbra %s: %w: %s", strings.Join(arguments, " "), err, stderr.String())
 	}
 	return string(output), err
-}
-
-// WaitUntil polls condition until it holds, and fails the test after a minute.
-func WaitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
 }
