@@ -9,6 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
 
 // Durations in milliseconds.
@@ -36,10 +37,8 @@ type publisher struct {
 	updates      arena.Arena[updateBlock]
 	prefetchSink prefetch.Sink
 
-	// Followers keep the remaining fields too. movePlatforms holds the source platform of each task that is being rescued.
-	cellPlatforms map[string]string
-	movePlatforms map[uint64]string
-	moveCounts    map[string]int
+	// Followers keep flags up to date too.
+	flags *schedule.FlagTracker
 }
 
 // subscription is the publisher's part of a Session.
@@ -62,12 +61,7 @@ type attachedCell struct {
 }
 
 func newPublisher() *publisher {
-	return &publisher{
-		byPlatform:    map[string][]*attachedCell{},
-		cellPlatforms: map[string]string{},
-		movePlatforms: map[uint64]string{},
-		moveCounts:    map[string]int{},
-	}
+	return &publisher{byPlatform: map[string][]*attachedCell{}, flags: schedule.NewFlagTracker()}
 }
 
 // addPublisherJob queues run, which handles changeCount changes, for the publisher.
@@ -110,7 +104,7 @@ func (p *publisher) attachCell(cell *attachedCell, fullUpdate *agentpb.ScheduleU
 		p.byPlatform[cell.platform] = append(p.byPlatform[cell.platform], cell)
 		session.addCell(cell.name)
 	}
-	fullUpdate.Flags = p.makeFlags(cell.platform)
+	fullUpdate.Flags = p.flags.MakeFlags(cell.platform)
 	p.addUpdate(cell, fullUpdate)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
 
 // heartbeatInterval spaces the heartbeats that a busy session passes to the planner, in milliseconds.
@@ -179,7 +180,7 @@ func (c *Core) captureSchedules() {
 		// No command that retires a cell runs between a registration and the end of its Step.
 		ledgerCell := c.state.Cell(cell.name)
 		cell.name, cell.platform = ledgerCell.Name, ledgerCell.Record.Platform
-		update := makeFullUpdate(ledgerCell, c.state.Sequence())
+		update := schedule.MakeFullUpdate(ledgerCell, c.state.Sequence())
 		c.pipeline.openEffects = append(c.pipeline.openEffects, func(err error) {
 			if err == nil {
 				c.addPublisherJob(1, func(p *publisher) { p.attachCell(cell, update) })

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
 
 // The agent stalls and registers again at random, while commits lag behind the planner.
@@ -54,7 +55,7 @@ func TestUpdatesReproduceTheCommittedSchedule(t *testing.T) {
 		}
 		for cell := range f.state.Cells("") {
 			actual := schedules[cell.Record.Name]
-			expected := makeFullUpdate(cell, 0).Tasks
+			expected := schedule.MakeFullUpdate(cell, 0).Tasks
 			if isSettled && (len(actual) != len(expected) || slices.ContainsFunc(expected, func(task *ledgerpb.Task) bool { return !proto.Equal(actual[task.Id], task) })) {
 				t.Fatalf("step %d: %s has tasks %v, expected %v", step, cell.Record.Name, slices.Sorted(maps.Keys(actual)), expected)
 			}
@@ -80,7 +81,7 @@ func TestMoveAndReplicaChangesReachEachAffectedCell(t *testing.T) {
 	}
 	updates := map[string]*agentpb.ScheduleUpdate{"source": {}, "target": {}, "holder": {}, "reserved": {}}
 
-	addChangeToSchedules(change, func(cellName string) *agentpb.ScheduleUpdate { return updates[cellName] })
+	schedule.AddChange(change, func(cellName string) *agentpb.ScheduleUpdate { return updates[cellName] })
 
 	// The counts are tasks, removed tasks, objects and removed objects.
 	for cellName, expected := range map[string][4]int{"source": {0, 1, 0, 1}, "target": {1, 0, 1, 0}, "holder": {0, 0, 1, 0}, "reserved": {}} {
