@@ -37,17 +37,13 @@ type Driver struct{ config Config }
 // New runs a trial command in a sandbox. Its error says why this host cannot run
 // exec jobs.
 func New(config Config) (*Driver, error) {
-	if err := probeSandbox(config); err != nil {
+	if index := slices.IndexFunc(config.PrivateDirectories, sandbox.IsVisible); index >= 0 {
+		return nil, fmt.Errorf("sandbox unavailable: %s is in a system directory that jobs can read", config.PrivateDirectories[index])
+	}
+	if err := sandbox.Probe(config.AllowNetwork); err != nil {
 		return nil, fmt.Errorf("sandbox unavailable: %w", err)
 	}
 	return &Driver{config}, nil
-}
-
-func probeSandbox(config Config) error {
-	if index := slices.IndexFunc(config.PrivateDirectories, sandbox.IsVisible); index >= 0 {
-		return fmt.Errorf("%s is in a system directory that jobs can read", config.PrivateDirectories[index])
-	}
-	return sandbox.Probe(config.AllowNetwork)
 }
 
 // Start implements [driver.Driver].

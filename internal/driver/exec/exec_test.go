@@ -483,7 +483,7 @@ func TestLegacyJobThatCallsAfterAnArbitraryResumeStartsAgain(t *testing.T) {
 		points, err := loadConsistentPoints(job)
 		require.NoError(t, err)
 		points.applyShare = func(float64) {}
-		if mustRestart, err := points.enter(); err != nil || mustRestart != expected || !points.isExplicit {
+		if mustRestart, err := points.beginRequest(); err != nil || mustRestart != expected || !points.isExplicit {
 			t.Errorf("mustRestart = %t, isExplicit = %t, error = %v, expected %t and true", mustRestart, points.isExplicit, err, expected)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,13 +37,13 @@ type instance struct {
 	socket  *socketServer
 	gate    pauseGate
 	points  *consistentPoints
-	// hasMetExhaustion is set once a call of the job has failed because the agent lacked a resource.
-	hasMetExhaustion atomic.Bool
-	// isSignalled is set once the job has got its stop signal. It may then wind down
+	// hasExhaustionError is set once a call of the job has failed because the agent lacked a resource.
+	hasExhaustionError atomic.Bool
+	// isSignalled is set once the job has got its stop signal. It may then exit
 	// with any exit status, so the instance no longer decides the task's outcome.
 	isSignalled atomic.Bool
-	// abortExit is the exit of a job that the driver has killed, or nil.
-	abortExit atomic.Pointer[driver.Exit]
+	// forcedExit is the exit of a job that the driver has killed, or nil.
+	forcedExit atomic.Pointer[driver.Exit]
 
 	// ctx ends on Stop.
 	ctx      context.Context
@@ -61,10 +60,12 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 			i.releaseResources()
 		}
 	}()
-	if i.outputs, err = openOutputSet(job, spec.StorageBytes); err != nil {
+	i.outputs, err = openOutputSet(job, spec.StorageBytes)
+	if err != nil {
 		return nil, err
 	}
-	if i.points, err = loadConsistentPoints(job); err != nil {
+	i.points, err = loadConsistentPoints(job)
+	if err != nil {
 		return nil, err
 	}
 	logDirectory := filepath.Join(job.ResultDirectory, driver.LogDirectoryName)
@@ -82,10 +83,12 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 	if job.Task.Checkpoint.GetIsStateAbandoned() {
 		i.logs[1].writeNotice(fallbackNotice)
 	}
-	if i.socket, err = startSocketServer(i); err != nil {
+	i.socket, err = startSocketServer(i)
+	if err != nil {
 		return nil, err
 	}
-	if i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd); err != nil {
+	i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrHostFault, err) // Nothing of the job has run yet.
 	}
 	i.points.applyShare = i.sandbox.SetShare
@@ -109,9 +112,9 @@ func (i *instance) awaitExit() {
 	i.releaseResources()
 	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
 	var err error
-	switch aborted := i.abortExit.Load(); {
-	case aborted != nil:
-		exit = *aborted
+	switch forced := i.forcedExit.Load(); {
+	case forced != nil:
+		exit = *forced
 	case ended.IsHostFault:
 		exit.Interrupted = true
 	case i.isSignalled.Load() && exit.Failure == "":
@@ -119,15 +122,15 @@ func (i *instance) awaitExit() {
 		exit = driver.Exit{Interrupted: true}
 	case exit == driver.Exit{}:
 		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
-	case exit.Failure == "" && i.hasMetExhaustion.Load():
+	case exit.Failure == "" && i.hasExhaustionError.Load():
 		exit = driver.Exit{Interrupted: true}
 	default:
 		i.saveLogsForRetry()
 	}
 	// One step, so that no Pause returns the declared outputs before the exit is known.
 	_ = i.gate.runUnpaused(i.ctx, func() error { // fails only after Stop
-		if aborted := i.abortExit.Load(); aborted != nil {
-			exit = *aborted
+		if forced := i.forcedExit.Load(); forced != nil {
+			exit = *forced
 		} else if exit == (driver.Exit{}) {
 			exit = describeOutputError(errors.Join(err, i.outputs.stageSpooled(true)))
 		}
@@ -147,9 +150,9 @@ func describeOutputError(err error) driver.Exit {
 	return driver.Exit{Failure: "commit outputs: " + err.Error()}
 }
 
-// abort kills the job, which then ends with exit.
-func (i *instance) abort(exit driver.Exit) {
-	i.abortExit.CompareAndSwap(nil, &exit)
+// killWithExit kills the job, which then ends with exit.
+func (i *instance) killWithExit(exit driver.Exit) {
+	i.forcedExit.CompareAndSwap(nil, &exit)
 	i.sandbox.Kill()
 }
 
@@ -177,7 +180,7 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	// The state may record a finished PUT as done, so no checkpoint holds one without the other.
 	if i.IsStateConsistent() {
 		if err := i.outputs.stageSpooled(false); err != nil {
-			i.abort(describeOutputError(err))
+			i.killWithExit(describeOutputError(err))
 			return nil, err
 		}
 	}
@@ -197,7 +200,7 @@ func (i *instance) SendStopSignal() {
 
 // IsStateConsistent implements [driver.Cooperating].
 func (i *instance) IsStateConsistent() bool {
-	return i.points.isConsistent() && i.abortExit.Load() == nil
+	return i.points.isConsistent() && i.forcedExit.Load() == nil
 }
 
 // MustRestart implements [driver.Cooperating].
@@ -209,15 +212,17 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 	var mustRestart bool
 	isLastCall := i.isSignalled.Load()
 	err := i.gate.runUnpaused(ctx, func() (err error) {
-		if mustRestart, err = i.points.enter(); err != nil {
+		mustRestart, err = i.points.beginRequest()
+		if err != nil {
 			return err
 		}
 		if mustRestart {
 			i.logs[1].writeNotice(restartNotice)
 			return nil
 		}
-		if err = i.outputs.stageSpooled(false); err != nil {
-			i.points.leave()
+		err = i.outputs.stageSpooled(false)
+		if err != nil {
+			i.points.endRequest()
 		}
 		return err
 	})
@@ -225,15 +230,15 @@ func (i *instance) commitCheckpoint(ctx context.Context) error {
 		return err
 	}
 	if err := i.job.Host.RequestCheckpoint(i.ctx); err != nil {
-		i.endSilently() // The instance is being stopped, so the job's hold never ends.
+		i.killWithoutExit() // The instance is being stopped, so the job never runs again.
 		return err
 	}
 	// A last call is answered only if the move was aborted, and the job may exit next.
 	if mustRestart || isLastCall {
-		i.abort(driver.Exit{Interrupted: true})
+		i.killWithExit(driver.Exit{Interrupted: true})
 		return errors.New("the job is restarting")
 	}
-	i.points.leave()
+	i.points.endRequest()
 	return nil
 }
 
@@ -242,49 +247,19 @@ func (i *instance) Resume() {
 	i.sandbox.Resume()
 }
 
-// endSilently kills the job, and reports no exit.
-func (i *instance) endSilently() {
+// killWithoutExit kills the job, and reports no exit.
+func (i *instance) killWithoutExit() {
 	i.cancel()
 	i.sandbox.Kill()
 }
 
 func (i *instance) Stop() {
-	i.endSilently()
+	i.killWithoutExit()
 	<-i.finished
 }
 
-// pauseGate keeps changes to the result directory out of a pause.
-type pauseGate struct {
-	mutex   sync.Mutex
-	resumed chan struct{} // non-nil during a pause
-}
+var _ driver.Metered = (*instance)(nil)
 
-// setPaused waits for a change in progress.
-func (g *pauseGate) setPaused(isPaused bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if isPaused && g.resumed == nil {
-		g.resumed = make(chan struct{})
-	} else if !isPaused && g.resumed != nil {
-		close(g.resumed)
-		g.resumed = nil
-	}
-}
+func (i *instance) SetCoreLimit(coreCount float64) { i.sandbox.SetCoreLimit(coreCount) }
 
-// runUnpaused calls change outside any pause.
-func (g *pauseGate) runUnpaused(ctx context.Context, change func() error) error {
-	for ctx.Err() == nil {
-		g.mutex.Lock()
-		resumed := g.resumed
-		if resumed == nil {
-			defer g.mutex.Unlock()
-			return change()
-		}
-		g.mutex.Unlock()
-		select {
-		case <-resumed:
-		case <-ctx.Done():
-		}
-	}
-	return errors.Join(errors.New("the job is being stopped"), context.Cause(ctx))
-}
+func (i *instance) GetUsage() (usage driver.Usage, hasEnded bool) { return i.sandbox.GetUsage() }

@@ -38,7 +38,7 @@ func (p *consistentPoints) inferLegacyMode(job driver.Job) error {
 		return nil
 	}
 	entries, err := os.ReadDir(job.StateDirectory)
-	p.legacyMarkerPath, p.hasUnchosenState = markerPath, len(entries) > 0
+	p.legacyMarkerPath, p.hasImplicitState = markerPath, len(entries) > 0
 	return err
 }
 

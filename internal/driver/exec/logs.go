@@ -28,12 +28,14 @@ func openLogPipe(directory, stream string, epoch uint64) (*logPipe, error) {
 		return nil, err
 	}
 	p := &logPipe{writer: writer, done: make(chan struct{})}
-	if p.readEnd, p.writeEnd, err = os.Pipe(); err != nil {
+	p.readEnd, p.writeEnd, err = os.Pipe()
+	if err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
 	p.raw, err = p.readEnd.SyscallConn()
 	// Opening /dev/stdout checks the pipe's mode, and the job may be another user.
-	if err = errors.Join(err, p.writeEnd.Chmod(0o622)); err != nil {
+	err = errors.Join(err, p.writeEnd.Chmod(0o622))
+	if err != nil {
 		return nil, errors.Join(err, p.readEnd.Close(), p.writeEnd.Close(), writer.Close())
 	}
 	go func() {

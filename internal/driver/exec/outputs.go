@@ -92,8 +92,8 @@ func validateOutputName(name string) error {
 	return nil
 }
 
-// spool copies content to a scratch file, for a later call of stageSpooled.
-func (s *outputSet) spool(ctx context.Context, name string, content io.Reader, isDeclared bool) error {
+// spoolOutput copies content to a scratch file, for a later call of stageSpooled.
+func (s *outputSet) spoolOutput(ctx context.Context, name string, content io.Reader, isDeclared bool) error {
 	if err := validateOutputName(name); err != nil {
 		return err
 	}
@@ -103,14 +103,15 @@ func (s *outputSet) spool(ctx context.Context, name string, content io.Reader, i
 	}
 	output := &spooledOutput{Output: &umbrav1.Output{Name: name}, spoolPath: file.Name(), isDeclared: isDeclared}
 	output.Digest, err = computeDigest(io.TeeReader(content, &spoolWriter{ctx, s, output, file}))
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = s.detectRepeat(output)
 	}
 	if err == nil && !output.isRepeat {
 		err = s.addSpooled(output)
 	}
 	if err != nil || output.isRepeat {
-		s.discard(output)
+		s.discardSpooled(output)
 	}
 	return err
 }
@@ -172,7 +173,7 @@ func (s *outputSet) detectRepeat(output *spooledOutput) error {
 	return err
 }
 
-func (s *outputSet) discard(outputs ...*spooledOutput) {
+func (s *outputSet) discardSpooled(outputs ...*spooledOutput) {
 	for _, output := range outputs {
 		os.Remove(output.spoolPath)
 		s.spooledBytes.Add(-output.SizeBytes)
@@ -190,7 +191,7 @@ func (s *outputSet) stageSpooled(hasExited bool) error {
 	}
 	outputs := s.spooled[:count]
 	s.spooled = s.spooled[count:]
-	defer s.discard(outputs...)
+	defer s.discardSpooled(outputs...)
 	var added []*umbrav1.Output
 	var addedBytes int64
 	for _, output := range outputs {
@@ -272,24 +273,20 @@ func (s *outputSet) spoolDeclared(ctx context.Context, stateDirectory string, pa
 }
 
 func (s *outputSet) spoolFile(ctx context.Context, root *os.Root, name string) error {
-	file, err := openRegularFile(root, name)
+	info, err := root.Stat(name)
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%q is not a regular file", name)
+	}
+	file, err := root.Open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	if err := s.spool(ctx, name, file, true); err != nil {
+	if err := s.spoolOutput(ctx, name, file, true); err != nil {
 		return fmt.Errorf("output %.300q: %w", name, err)
 	}
 	return nil
-}
-
-func openRegularFile(root *os.Root, name string) (*os.File, error) {
-	info, err := root.Stat(name)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%q is not a regular file", name)
-	}
-	return root.Open(name)
 }

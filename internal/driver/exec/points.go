@@ -17,10 +17,10 @@ import (
 // only during a request, and the job is held stopped until that is acknowledged:
 // a caller that timed out and went on would separate the state from the outputs.
 type consistentPoints struct {
-	// legacyMarkerPath is set if automatic mode was inferred, and hasUnchosenState
+	// legacyMarkerPath is set if automatic mode was inferred, and hasImplicitState
 	// if the instance has also resumed. See inferLegacyMode.
 	legacyMarkerPath string
-	hasUnchosenState bool
+	hasImplicitState bool
 	// applyShare passes a power share to the sandbox.
 	applyShare func(share float64)
 
@@ -50,10 +50,10 @@ func (p *consistentPoints) setShare(share float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.share = share
-	p.updateHold()
+	p.updateShare()
 }
 
-func (p *consistentPoints) updateHold() {
+func (p *consistentPoints) updateShare() {
 	if p.isExplicit && p.requestCount > 0 {
 		p.applyShare(0)
 	} else {
@@ -61,24 +61,24 @@ func (p *consistentPoints) updateHold() {
 	}
 }
 
-// enter begins a checkpoint request. It must not be called during a pause.
-func (p *consistentPoints) enter() (mustRestart bool, err error) {
+// beginRequest begins a checkpoint request. It must not be called during a pause.
+func (p *consistentPoints) beginRequest() (mustRestart bool, err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if err := p.recordLegacyCall(); err != nil {
 		return false, err
 	}
 	p.requestCount++
-	p.updateHold()
-	return p.hasUnchosenState, nil
+	p.updateShare()
+	return p.hasImplicitState, nil
 }
 
-// leave ends a checkpoint request, before the job gets its response.
-func (p *consistentPoints) leave() {
+// endRequest ends a checkpoint request, before the job gets its response.
+func (p *consistentPoints) endRequest() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestCount--
-	p.updateHold()
+	p.updateShare()
 }
 
 // recordPause is called once the job has stopped. What a failed job leaves is no
@@ -86,7 +86,7 @@ func (p *consistentPoints) leave() {
 func (p *consistentPoints) recordPause(hasFailed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.wasRestarting = p.isExplicit && p.hasUnchosenState
+	p.wasRestarting = p.isExplicit && p.hasImplicitState
 	p.wasConsistent = !p.wasRestarting && (p.requestCount > 0 || !p.isExplicit && !hasFailed)
 }
 

@@ -67,7 +67,7 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 	case request.Method == http.MethodPost && request.URL.Path == jobapi.CheckpointPath:
 		err = i.commitCheckpoint(ctx)
 	case request.Method == http.MethodPut && isOutput:
-		err = i.outputs.spool(ctx, name, request.Body, false)
+		err = i.outputs.spoolOutput(ctx, name, request.Body, false)
 	default:
 		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
 		return
@@ -76,7 +76,7 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		i.sandbox.Wait() // The job must not act on an error that its stop has caused.
 	}
 	if driver.IsExhaustion(err) {
-		i.hasMetExhaustion.Store(true)
+		i.hasExhaustionError.Store(true)
 	}
 	if err != nil {
 		http.Error(response, err.Error(), selectStatus(err))

@@ -162,9 +162,9 @@ func (w *Writer) startSegment() error {
 
 // Close closes the current segment.
 func (w *Writer) Close() error {
-	file := w.file
-	if w.file = nil; file == nil {
+	if w.file == nil {
 		return nil
 	}
-	return file.Close()
+	defer func() { w.file = nil }()
+	return w.file.Close()
 }

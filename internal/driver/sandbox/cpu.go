@@ -68,7 +68,7 @@ func (m *cpuMeter) measure() (threadCount int) {
 }
 
 // cpuBudget is a token bucket of CPU time that holds one throttlePeriod of its rate.
-// What a job uses beyond it between two measurements is a debt that the job waits out.
+// What a job uses beyond it between two measurements is added to deficit, and lengthens the next stop.
 type cpuBudget struct {
 	// rate is in cores.
 	rate float64
@@ -80,13 +80,14 @@ type cpuBudget struct {
 	updatedAt, usedTime time.Duration
 }
 
-// update accounts for the job's total usedTime at now, and applies rate from then on.
-func (b *cpuBudget) update(now, usedTime time.Duration, rate float64) {
+// recordUsage accounts for the job's total usedTime at now, and applies rate from then on.
+func (b *cpuBudget) recordUsage(now, usedTime time.Duration, rate float64) {
 	if b.rate > 0 {
 		b.deficit = max(0, b.deficit+usedTime-b.usedTime-scaleDuration(now-b.updatedAt, b.rate))
 		b.isIdle = !b.isExhausted && b.deficit == 0
 	}
-	b.rate, b.updatedAt, b.usedTime = rate, now, usedTime
+	b.rate = rate
+	b.updatedAt, b.usedTime = now, usedTime
 	// A stop lasts until the bucket is full, since each one costs the supervisor two calls for every thread.
 	b.isExhausted = b.getBalance() <= 0 || b.isExhausted && b.deficit > 0
 }

@@ -38,7 +38,7 @@ func TestBudgetHoldsBusyJobToItsRate(t *testing.T) {
 		var budget cpuBudget
 		var now, usedTime time.Duration
 		for now < duration || budget.isExhausted {
-			budget.update(now, usedTime, test.rate)
+			budget.recordUsage(now, usedTime, test.rate)
 			delay := budget.computeDelay(test.coreCount)
 			if now += delay; !budget.isExhausted {
 				usedTime += time.Duration(test.coreCount) * delay
@@ -52,9 +52,9 @@ func TestBudgetHoldsBusyJobToItsRate(t *testing.T) {
 
 func TestIdleJobSavesOnlyOnePeriodOfItsBudget(t *testing.T) {
 	var budget cpuBudget
-	budget.update(0, 0, 0.5)
-	budget.update(time.Hour, 0, 0.5)
-	budget.update(time.Hour, throttlePeriod, 0.5)
+	budget.recordUsage(0, 0, 0.5)
+	budget.recordUsage(time.Hour, 0, 0.5)
+	budget.recordUsage(time.Hour, throttlePeriod, 0.5)
 	if delay := budget.computeDelay(1); !budget.isExhausted || delay.Round(time.Millisecond) != 2*throttlePeriod {
 		t.Errorf("isExhausted = %t, delay = %v, expected a stop of %v", budget.isExhausted, delay, 2*throttlePeriod)
 	}

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEvasionCount is how many consecutive scans of a frozen job may find a thread
+// maxUntracedScanCount is how many consecutive scans of a frozen job may find a thread
 // that is not traced. A job that forks needs two or three.
-const maxEvasionCount = 1000
+const maxUntracedScanCount = 1000
 
 // unprovenVforkDelay is how long a thread must sleep in vfork to count as stopped without a child that shares its memory.
 const unprovenVforkDelay = time.Second
@@ -28,8 +28,8 @@ type freezer struct {
 	// isQuiescent is set once no thread of the frozen job can run.
 	isQuiescent bool
 	// pendingSignals holds each thread that has reported its stop, with the signal that it was about to handle, or 0.
-	pendingSignals map[int]unix.Signal
-	evasionCount   int
+	pendingSignals    map[int]unix.Signal
+	untracedScanCount int
 	// vforkSeenAt holds when each thread was first found asleep in vfork.
 	vforkSeenAt map[int]time.Time
 }
@@ -54,13 +54,13 @@ func (f *freezer) freeze() error {
 	// A thread may have forked and exited between the listing and its turn.
 	f.isQuiescent = isQuiescent && slices.Equal(threadIDs, listJobThreads())
 	if !hasUntraced {
-		f.evasionCount = 0
+		f.untracedScanCount = 0
 	} else if f.isFrozen {
-		f.evasionCount++
+		f.untracedScanCount++
 	}
 	f.isFrozen = true
-	if f.evasionCount > maxEvasionCount {
-		return fmt.Errorf("the job could not be stopped: %d scans in a row found a thread that was not traced", f.evasionCount)
+	if f.untracedScanCount > maxUntracedScanCount {
+		return fmt.Errorf("the job could not be stopped: %d scans in a row found a thread that was not traced", f.untracedScanCount)
 	}
 	return nil
 }
@@ -82,7 +82,8 @@ func (f *freezer) recordStop(threadID int, status unix.WaitStatus) {
 	if f.pendingSignals == nil {
 		f.pendingSignals = map[int]unix.Signal{}
 	}
-	if f.pendingSignals[threadID] = signal; !f.isFrozen {
+	f.pendingSignals[threadID] = signal
+	if !f.isFrozen {
 		f.thaw()
 	}
 }

@@ -74,7 +74,8 @@ func (i *interceptor) answerCall(call *notification) {
 	var err error
 	switch call.number {
 	case unix.SYS_MEMFD_CREATE:
-		if err = i.createMemoryFile(call); err == nil {
+		err = i.createMemoryFile(call)
+		if err == nil {
 			return
 		}
 	case unix.SYS_SETSID:

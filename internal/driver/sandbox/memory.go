@@ -102,7 +102,8 @@ func measureBuffers(files []*openFile) int64 {
 			continue
 		}
 		byteCount, _ := unix.IoctlGetUint32(descriptor, unix.TIOCINQ)
-		if readableBytes += int64(byteCount); file.hasType(unix.S_IFSOCK) {
+		readableBytes += int64(byteCount)
+		if file.hasType(unix.S_IFSOCK) {
 			chargedBytes += measureSocketMemory(descriptor)
 		} else {
 			chargedBytes += int64(byteCount)

@@ -14,9 +14,9 @@ const (
 	storageCheckCostRatio = 20
 )
 
-// inspection asks the supervisor to repeat a failed check while the job is stopped. A measurement
+// recheck asks the supervisor to repeat a failed check while the job is stopped. A measurement
 // of a running job is no snapshot: it counts twice what moves between two of its readings.
-type inspection struct {
+type recheck struct {
 	check func() *Exit
 	// passed is closed if check returns nil.
 	passed chan struct{}
@@ -41,8 +41,8 @@ func (m *limitMonitor) enforceLimit() time.Duration {
 	violation := m.check()
 	duration := time.Since(startedAt)
 	if violation != nil {
-		request := inspection{m.check, make(chan struct{})}
-		m.supervisor.inspections <- request
+		request := recheck{m.check, make(chan struct{})}
+		m.supervisor.rechecks <- request
 		<-request.passed
 	}
 	return duration
@@ -65,7 +65,8 @@ func (s *supervisor) monitorStorage() {
 // job with very many files must not fill the disk of its neighbors between two checks.
 func waitForStorageCheck(maxDelay time.Duration, freeBytes int64, measureFreeBytes func() int64) {
 	for dueAt := time.Now().Add(maxDelay); ; {
-		if time.Sleep(storageCheckInterval); time.Until(dueAt) <= 0 || measureFreeBytes() < freeBytes-freeBytes/8 {
+		time.Sleep(storageCheckInterval)
+		if time.Until(dueAt) <= 0 || measureFreeBytes() < freeBytes-freeBytes/8 {
 			return
 		}
 	}

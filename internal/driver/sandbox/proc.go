@@ -209,7 +209,8 @@ func iterateOpenFiles(processes []process) iter.Seq[*openFile] {
 					continue
 				}
 				if key := [2]uint64{file.status.Mnt_id, file.status.Ino}; !seen[key] {
-					if seen[key] = true; !yield(&file) {
+					seen[key] = true
+					if !yield(&file) {
 						return
 					}
 				}

@@ -34,8 +34,8 @@ const (
 
 	// MaxProcessCount bounds the processes and threads of a sandbox.
 	MaxProcessCount = 4096
-	// reservedThreadCount lets the supervisor create threads while the job is at that limit.
-	reservedThreadCount = 64
+	// maxThreadCount lets the supervisor create threads while the job is at that limit.
+	maxThreadCount = MaxProcessCount + 64
 )
 
 // Spec describes a sandbox. It is the first JSON message on the control socket.
@@ -66,14 +66,14 @@ type setup struct {
 	OwnerID int
 }
 
-// order is every later message to the supervisor. Each replaces the previous one.
-type order struct {
+// directive is every later message to the supervisor. Each replaces the previous one.
+type directive struct {
 	// Share is the fraction of the time that the job may run.
 	Share float64
 	// CoreLimit, if positive, bounds the CPU time that the job uses in a second.
 	CoreLimit float64
 	// ExpiresAt is the value of readMonotonicClock from which Share is void. It is
-	// absolute, so that an order gains nothing from waiting in the socket.
+	// absolute, so that a directive gains nothing from waiting in the socket.
 	ExpiresAt time.Duration
 	// PauseNumber, if nonzero, stops the job, and is reported once it is quiescent.
 	PauseNumber uint64

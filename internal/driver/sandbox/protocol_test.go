@@ -30,7 +30,7 @@ func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (
 	s := newSandbox(control, exec.Command("/bin/sh", "-c", script))
 	require.NoError(t, s.supervisor.Start())
 	go s.receiveEvents(json.NewDecoder(control))
-	go s.sendOrders(func() time.Time { return leaseExpiry })
+	go s.sendDirectives(func() time.Time { return leaseExpiry })
 	t.Cleanup(func() {
 		remoteControl.Close()
 		s.Kill()
@@ -38,7 +38,7 @@ func connectFakeSupervisor(t *testing.T, script string, leaseExpiry time.Time) (
 	return s, &fakeSupervisor{t, remoteControl, json.NewDecoder(remoteControl)}
 }
 
-func (f *fakeSupervisor) awaitOrder(matches func(order) bool) (received order) {
+func (f *fakeSupervisor) awaitOrder(matches func(directive) bool) (received directive) {
 	f.t.Helper()
 	require.NoError(f.t, f.control.SetReadDeadline(time.Now().Add(time.Minute)))
 	for {
@@ -63,9 +63,9 @@ func TestOrderHoldsEverySettingAndNeverExtendsTheLease(t *testing.T) {
 	s.Signal(unix.SIGTERM)
 	s.SetShare(0.5)
 
-	received := supervisor.awaitOrder(func(o order) bool { return o.Share == 0.5 })
+	received := supervisor.awaitOrder(func(o directive) bool { return o.Share == 0.5 })
 	if received.CoreLimit != 2 || received.Signal != unix.SIGUSR1 || received.ExpiresAt > latestExpiry || received.ExpiresAt < latestExpiry-time.Minute {
-		t.Errorf("order = %+v, expected 2 cores, the first signal, and an expiry just before %d", received, latestExpiry)
+		t.Errorf("directive = %+v, expected 2 cores, the first signal, and an expiry just before %d", received, latestExpiry)
 	}
 }
 
@@ -76,7 +76,7 @@ func TestReportOfEarlierPauseDoesNotEndLaterOne(t *testing.T) {
 	_ = s.Pause(cancelled)
 	s.Resume()
 	_ = s.Pause(cancelled)
-	supervisor.awaitOrder(func(o order) bool { return o.PauseNumber == 2 })
+	supervisor.awaitOrder(func(o directive) bool { return o.PauseNumber == 2 })
 
 	supervisor.sendEvent(event{PauseNumber: 1, Usage: &driver.Usage{Age: 1}})
 	require.WaitUntil(t, "the event has arrived", func() bool { usage, _ := s.GetUsage(); return usage.Age == 1 })

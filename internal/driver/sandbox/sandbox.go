@@ -22,16 +22,16 @@ type Sandbox struct {
 	supervisor *exec.Cmd
 	cgroup     *cgroup
 	control    *os.File
-	// orderChanged has capacity 1.
-	orderChanged chan struct{}
-	done         chan struct{}
-	exit         Exit // valid once done is closed
+	// directiveChanged has capacity 1.
+	directiveChanged chan struct{}
+	done             chan struct{}
+	exit             Exit // valid once done is closed
 
 	mutex           sync.Mutex
-	order           order
+	directive       directive
 	usage           driver.Usage
 	lastPauseNumber uint64
-	paused          chan struct{} // closed when order.PauseNumber is reported
+	paused          chan struct{} // closed when directive.PauseNumber is reported
 }
 
 // Start creates a sandbox. The command starts with the first positive share.
@@ -63,12 +63,12 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		s.Kill()
 		return nil, fmt.Errorf("set up sandbox: %w", err)
 	}
-	go s.sendOrders(spec.GetLeaseExpiry)
+	go s.sendDirectives(spec.GetLeaseExpiry)
 	return s, nil
 }
 
 func newSandbox(control *os.File, supervisor *exec.Cmd) *Sandbox {
-	return &Sandbox{supervisor: supervisor, control: control, orderChanged: make(chan struct{}, 1), done: make(chan struct{})}
+	return &Sandbox{supervisor: supervisor, control: control, directiveChanged: make(chan struct{}, 1), done: make(chan struct{})}
 }
 
 func createControlSocket() (local, remote *os.File, err error) {
@@ -80,7 +80,8 @@ func createControlSocket() (local, remote *os.File, err error) {
 }
 
 func (s *Sandbox) startSupervisor(memoryBytes int64) (err error) {
-	if s.cgroup, err = createCgroup(memoryBytes); err != nil {
+	s.cgroup, err = createCgroup(memoryBytes)
+	if err != nil {
 		return fmt.Errorf("create cgroup: %w", err)
 	}
 	if attributes := s.supervisor.SysProcAttr; s.cgroup != nil {
@@ -145,7 +146,7 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 		}
 		exit = received.Exit
 		s.mutex.Lock()
-		if received.PauseNumber != 0 && received.PauseNumber == s.order.PauseNumber {
+		if received.PauseNumber != 0 && received.PauseNumber == s.directive.PauseNumber {
 			close(s.paused)
 		}
 		if received.Usage != nil {
@@ -164,18 +165,18 @@ func (s *Sandbox) receiveEvents(decoder *json.Decoder) {
 	s.cgroup.remove()
 }
 
-func (s *Sandbox) sendOrders(getLeaseExpiry func() time.Time) {
+func (s *Sandbox) sendDirectives(getLeaseExpiry func() time.Time) {
 	encoder, renewal := json.NewEncoder(s.control), time.NewTicker(leaseRenewalInterval)
 	defer renewal.Stop()
 	for {
 		select {
-		case <-s.orderChanged:
+		case <-s.directiveChanged:
 		case <-renewal.C:
 		case <-s.done:
 			return
 		}
 		s.mutex.Lock()
-		current := s.order
+		current := s.directive
 		s.mutex.Unlock()
 		// In this order, a stall between the two clock readings shortens the lease.
 		current.ExpiresAt = readMonotonicClock() + time.Until(getLeaseExpiry())
@@ -185,12 +186,12 @@ func (s *Sandbox) sendOrders(getLeaseExpiry func() time.Time) {
 	}
 }
 
-func (s *Sandbox) updateOrder(update func()) {
+func (s *Sandbox) updateDirective(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	update()
 	select {
-	case s.orderChanged <- struct{}{}:
+	case s.directiveChanged <- struct{}{}:
 	default:
 	}
 }
@@ -198,17 +199,17 @@ func (s *Sandbox) updateOrder(update func()) {
 // SetShare sets the fraction of the time that the job runs, from 0 to 1. It does
 // not block.
 func (s *Sandbox) SetShare(share float64) {
-	s.updateOrder(func() { s.order.Share = share })
+	s.updateDirective(func() { s.directive.Share = share })
 }
 
 // Pause returns once every thread of the job is stopped or gone. The job stays
 // stopped until Resume, also if Pause fails.
 func (s *Sandbox) Pause(ctx context.Context) error {
 	var paused chan struct{}
-	s.updateOrder(func() {
-		if s.order.PauseNumber == 0 {
+	s.updateDirective(func() {
+		if s.directive.PauseNumber == 0 {
 			s.lastPauseNumber++
-			s.order.PauseNumber, s.paused = s.lastPauseNumber, make(chan struct{})
+			s.directive.PauseNumber, s.paused = s.lastPauseNumber, make(chan struct{})
 		}
 		paused = s.paused
 	})
@@ -223,13 +224,13 @@ func (s *Sandbox) Pause(ctx context.Context) error {
 
 // Resume ends a pause.
 func (s *Sandbox) Resume() {
-	s.updateOrder(func() { s.order.PauseNumber = 0 })
+	s.updateDirective(func() { s.directive.PauseNumber = 0 })
 }
 
 // SetCoreLimit bounds the job's CPU time to coreCount seconds in a second, averaged over
 // a few seconds. There is no bound while coreCount is 0. It does not block.
 func (s *Sandbox) SetCoreLimit(coreCount float64) {
-	s.updateOrder(func() { s.order.CoreLimit = coreCount })
+	s.updateDirective(func() { s.directive.CoreLimit = coreCount })
 }
 
 // GetUsage returns the last measurement, which is at most a second old, and whether
@@ -248,7 +249,7 @@ func (s *Sandbox) GetUsage() (usage driver.Usage, hasEnded bool) {
 // Signal sends signal to the command's process, if that has started. A stopped job handles
 // it when it resumes. Signal does not block, and only its first call has an effect.
 func (s *Sandbox) Signal(signal syscall.Signal) {
-	s.updateOrder(func() { s.order.Signal = cmp.Or(s.order.Signal, signal) })
+	s.updateDirective(func() { s.directive.Signal = cmp.Or(s.directive.Signal, signal) })
 }
 
 // HasFailed reports whether the command has ended other than with success.

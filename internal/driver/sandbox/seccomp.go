@@ -45,16 +45,16 @@ func installFilter(config setup) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
-	listener, err := filter{architecture, config.StorageBytes, true}.install()
+	listener, err := filter{architecture, config.StorageBytes, true}.installProgram()
 	if errors.Is(err, unix.EBUSY) { // A thread has one listener, and the agent's container has taken it.
-		_, err = filter{architecture, config.StorageBytes, false}.install()
+		_, err = filter{architecture, config.StorageBytes, false}.installProgram()
 	} else if err == nil {
 		go (&interceptor{listener: listener, ownerID: config.OwnerID}).serveCalls()
 	}
 	return err
 }
 
-func (f filter) install() (listener int, err error) {
+func (f filter) installProgram() (listener int, err error) {
 	instructions, err := bpf.Assemble(f.buildProgram())
 	if err != nil {
 		return 0, err

@@ -23,18 +23,18 @@ const (
 	queuedFilesInode = 0
 )
 
-// storageTally sums the storage of files. Holes do not count, nor does what a
+// storageSum sums the storage of files. Holes do not count, nor does what a
 // file system allocates speculatively past the end of a file that grows.
-type storageTally struct{ dataBytes, overheadBytes, entryCount int64 }
+type storageSum struct{ dataBytes, overheadBytes, entryCount int64 }
 
-func (t *storageTally) addFile(sizeBytes, allocatedBytes, blockBytes int64) {
+func (s *storageSum) addFile(sizeBytes, allocatedBytes, blockBytes int64) {
 	dataBytes := min(sizeBytes, allocatedBytes)
-	t.dataBytes += dataBytes
-	t.overheadBytes += min(allocatedBytes-dataBytes, (blockBytes-sizeBytes%blockBytes)%blockBytes)
+	s.dataBytes += dataBytes
+	s.overheadBytes += min(allocatedBytes-dataBytes, (blockBytes-sizeBytes%blockBytes)%blockBytes)
 }
 
-func (t *storageTally) getTotal() int64 {
-	return t.dataBytes + max(0, t.overheadBytes-freeOverheadBytes) + max(0, t.entryCount-freeEntryCount)*entryBytes
+func (s *storageSum) getTotal() int64 {
+	return s.dataBytes + max(0, s.overheadBytes-freeOverheadBytes) + max(0, s.entryCount-freeEntryCount)*entryBytes
 }
 
 // storageMeter measures what a job holds of the state directory's file system. It is safe for concurrent use.
@@ -71,18 +71,18 @@ func (m *storageMeter) measure() int64 {
 	defer m.mutex.Unlock()
 	processes := listJobProcesses()
 	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), readDiskCounters()
-	var tally storageTally
-	sockets := tally.addUnlinkedFiles(processes, hiddenExtents)
-	tally.addTree(hiddenExtents)
+	var sum storageSum
+	sockets := sum.addUnlinkedFiles(processes, hiddenExtents)
+	sum.addTree(hiddenExtents)
 	growthBytes := min(m.counters.freeBytes-counters.freeBytes, counters.writtenBytes-m.counters.writtenBytes)
-	missingBytes := m.visibleBytes + growthBytes - tally.getTotal()
+	missingBytes := m.visibleBytes + growthBytes - sum.getTotal()
 	// Reading a socket's queue delays its release if the job closes it meanwhile, so that needs a reason.
 	if (missingBytes > 0 || m.hiddenSizes[queuedFilesInode] > 0) && slices.ContainsFunc(sockets, hasQueuedFiles) {
 		hiddenExtents[queuedFilesInode] = 0
 	}
 	hiddenBytes := m.estimateHiddenFiles(hiddenExtents, missingBytes)
-	m.visibleBytes, m.counters = tally.getTotal(), readDiskCounters()
-	return tally.getTotal() + hiddenBytes
+	m.visibleBytes, m.counters = sum.getTotal(), readDiskCounters()
+	return sum.getTotal() + hiddenBytes
 }
 
 // estimateHiddenFiles divides missingBytes among the newly hidden files, and returns the size of
@@ -92,7 +92,8 @@ func (m *storageMeter) estimateHiddenFiles(extents map[uint64]int64, missingByte
 	var newInodes []uint64
 	for inode := range extents {
 		size, isKnown := m.hiddenSizes[inode]
-		if sizes[inode] = size; !isKnown || inode == queuedFilesInode {
+		sizes[inode] = size
+		if !isKnown || inode == queuedFilesInode {
 			newInodes = append(newInodes, inode)
 		}
 	}
@@ -112,14 +113,14 @@ func hasQueuedFiles(socket *openFile) bool {
 }
 
 // addUnlinkedFiles adds the files that are open but have no name, and removes them from hiddenExtents. It returns the open sockets.
-func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
+func (s *storageSum) addUnlinkedFiles(processes []process, hiddenExtents map[uint64]int64) (sockets []*openFile) {
 	var root unix.Statx_t
 	_ = unix.Statx(unix.AT_FDCWD, WorkingDirectory, 0, unix.STATX_MNT_ID, &root) // A failure matches no file.
 	for file := range iterateOpenFiles(processes) {
 		status := &file.status
 		switch {
 		case status.Mnt_id == root.Mnt_id && status.Nlink == 0:
-			t.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
+			s.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
 			delete(hiddenExtents, status.Ino)
 		case file.hasType(unix.S_IFSOCK):
 			sockets = append(sockets, file)
@@ -129,12 +130,13 @@ func (t *storageTally) addUnlinkedFiles(processes []process, hiddenExtents map[u
 }
 
 // addTree adds the working directory, and removes from hiddenExtents the files that have another name in it.
-func (t *storageTally) addTree(hiddenExtents map[uint64]int64) {
+func (s *storageSum) addTree(hiddenExtents map[uint64]int64) {
 	const minPreallocatedBytes = 1 << 20
 	isXFS, linkedInodes := readFileSystemStatus(WorkingDirectory).Type == unix.XFS_SUPER_MAGIC, map[uint64]bool{}
 	_ = filetree.Walk(WorkingDirectory, func(entry *filetree.Entry, err error) error { // The job may change the tree meanwhile.
 		status := &entry.Status
-		if t.entryCount++; err != nil || linkedInodes[status.Ino] {
+		s.entryCount++
+		if err != nil || linkedInodes[status.Ino] {
 			return nil
 		}
 		delete(hiddenExtents, status.Ino)
@@ -143,13 +145,13 @@ func (t *storageTally) addTree(hiddenExtents map[uint64]int64) {
 			linkedInodes[status.Ino] = true
 		}
 		if status.Mode&unix.S_IFMT != unix.S_IFREG {
-			t.overheadBytes += allocatedBytes
+			s.overheadBytes += allocatedBytes
 			return nil
 		}
 		if isXFS && allocatedBytes >= minPreallocatedBytes {
 			allocatedBytes = max(0, allocatedBytes-measurePreallocation(entry))
 		}
-		t.addFile(status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
+		s.addFile(status.Size, allocatedBytes, int64(status.Blksize)) //nolint:unconvert // It is an int32 on arm64.
 		return nil
 	})
 }

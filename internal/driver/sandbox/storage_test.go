@@ -13,11 +13,11 @@ func TestFileCountsByWhatItHolds(t *testing.T) {
 		{"few small files", 1000, 1, blockBytes, 1000},
 		{"many small files", 100_000, 1, blockBytes, 100_000*blockBytes - freeOverheadBytes},
 	} {
-		var tally storageTally
+		var sum storageSum
 		for range test.fileCount {
-			tally.addFile(test.sizeBytes, test.allocatedBytes, blockBytes)
+			sum.addFile(test.sizeBytes, test.allocatedBytes, blockBytes)
 		}
-		if total := tally.getTotal(); total != test.expected {
+		if total := sum.getTotal(); total != test.expected {
 			t.Errorf("%s: total = %d, expected %d", test.name, total, test.expected)
 		}
 	}

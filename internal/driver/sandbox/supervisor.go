@@ -45,10 +45,10 @@ func init() {
 
 // supervisor is process 1 of a sandbox.
 type supervisor struct {
-	setup       setup
-	encoder     *json.Encoder
-	orders      chan order
-	inspections chan inspection
+	setup      setup
+	encoder    *json.Encoder
+	directives chan directive
+	rechecks   chan recheck
 	// childSignals receives SIGCHLD, for each exit and each ptrace stop.
 	childSignals chan os.Signal
 	freezer      freezer
@@ -60,11 +60,11 @@ type supervisor struct {
 	stopNumber              atomic.Uint64
 	stopCount, measuredStop uint64
 
-	order               order
+	directive           directive
 	commandPID          int
 	startedAt           time.Time // zero until the command starts
 	reportedPauseNumber uint64
-	pendingInspections  []inspection
+	pendingRechecks     []recheck
 	// createdAt and reportedAt are values of readMonotonicClock.
 	createdAt, reportedAt time.Duration
 	// hostKillCount is countHostKills at the start of the command.
@@ -78,13 +78,13 @@ func runSupervisor() {
 	control := os.NewFile(controlDescriptor, "control")
 	decoder := json.NewDecoder(control)
 	s := &supervisor{
-		encoder: json.NewEncoder(control), orders: make(chan order), inspections: make(chan inspection), childSignals: make(chan os.Signal, 1),
+		encoder: json.NewEncoder(control), directives: make(chan directive), rechecks: make(chan recheck), childSignals: make(chan os.Signal, 1),
 		createdAt: readMonotonicClock(),
 	}
 	signal.Notify(s.childSignals, unix.SIGCHLD)
 	err := decoder.Decode(&s.setup)
 	if err == nil {
-		err = isolate(s.setup)
+		err = setUpNamespaces(s.setup)
 	}
 	if err != nil {
 		s.sendEvent(event{SetupError: err.Error()})
@@ -93,11 +93,11 @@ func runSupervisor() {
 	s.sendEvent(event{})
 	go func() {
 		for {
-			var received order
+			var received directive
 			if decoder.Decode(&received) != nil {
 				os.Exit(1)
 			}
-			s.orders <- received
+			s.directives <- received
 		}
 	}()
 	exit := s.superviseJob()
@@ -124,13 +124,13 @@ func (s *supervisor) superviseJob() Exit {
 	timer := time.NewTimer(throttlePeriod)
 	for {
 		select {
-		case received := <-s.orders:
-			if received.Signal != s.order.Signal && s.commandPID != 0 {
+		case received := <-s.directives:
+			if received.Signal != s.directive.Signal && s.commandPID != 0 {
 				_ = unix.Kill(s.commandPID, received.Signal) // cannot fail, since the command is not reaped yet
 			}
-			s.order = received
-		case request := <-s.inspections:
-			s.pendingInspections = append(s.pendingInspections, request)
+			s.directive = received
+		case request := <-s.rechecks:
+			s.pendingRechecks = append(s.pendingRechecks, request)
 		case <-timer.C:
 		case <-s.childSignals:
 			if exit := s.collectChildren(); exit != nil {
@@ -138,7 +138,7 @@ func (s *supervisor) superviseJob() Exit {
 			}
 			continue
 		}
-		delay, exit := s.followOrder()
+		delay, exit := s.applyDirective()
 		if exit != nil {
 			return *exit
 		}
@@ -150,10 +150,10 @@ func (s *supervisor) superviseJob() Exit {
 	}
 }
 
-// followOrder runs or stops the job, and returns when to call it again.
-func (s *supervisor) followOrder() (time.Duration, *Exit) {
-	if s.order.PauseNumber != 0 || s.order.Share <= 0 || readMonotonicClock() >= s.order.ExpiresAt || len(s.pendingInspections) > 0 {
-		return s.holdJob()
+// applyDirective runs or stops the job, and returns when to call it again.
+func (s *supervisor) applyDirective() (time.Duration, *Exit) {
+	if s.directive.PauseNumber != 0 || s.directive.Share <= 0 || readMonotonicClock() >= s.directive.ExpiresAt || len(s.pendingRechecks) > 0 {
+		return s.stopJob()
 	}
 	if s.startedAt.IsZero() {
 		if err := s.startCommand(); err != nil {
@@ -163,12 +163,12 @@ func (s *supervisor) followOrder() (time.Duration, *Exit) {
 	}
 	hasBudget, budgetDelay := s.checkBudget()
 	elapsed := time.Since(s.startedAt) % throttlePeriod
-	if runTime := scaleDuration(throttlePeriod, s.order.Share); elapsed < runTime && hasBudget {
+	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
 		s.stopNumber.Store(0)
 		s.freezer.thaw()
 		return min(runTime-elapsed, budgetDelay), nil
 	}
-	delay, exit := s.holdJob()
+	delay, exit := s.stopJob()
 	if !hasBudget {
 		return min(delay, budgetDelay), exit
 	}
@@ -178,18 +178,18 @@ func (s *supervisor) followOrder() (time.Duration, *Exit) {
 // checkBudget reports whether the job is within its core limit, and when that may change.
 func (s *supervisor) checkBudget() (hasBudget bool, delay time.Duration) {
 	startedAt := readMonotonicClock()
-	if s.order.CoreLimit <= 0 || s.order.CoreLimit >= float64(runtime.NumCPU()) {
+	if s.directive.CoreLimit <= 0 || s.directive.CoreLimit >= float64(runtime.NumCPU()) {
 		s.budget = cpuBudget{}
 		return true, math.MaxInt64
 	}
 	threadCount := s.cpu.measure()
-	s.budget.update(startedAt, s.cpu.total, sustainedCoreShare*s.order.CoreLimit)
+	s.budget.recordUsage(startedAt, s.cpu.total, sustainedCoreShare*s.directive.CoreLimit)
 	delay = s.budget.computeDelay(min(threadCount, runtime.NumCPU()))
 	return !s.budget.isExhausted, max(delay, cpuCheckCostRatio*(readMonotonicClock()-startedAt))
 }
 
-// holdJob keeps the job stopped. Once that has taken effect, it runs the inspections and reports a pause.
-func (s *supervisor) holdJob() (time.Duration, *Exit) {
+// stopJob keeps the job stopped. Once that has taken effect, it runs the rechecks and reports a pause.
+func (s *supervisor) stopJob() (time.Duration, *Exit) {
 	if err := s.freezer.freeze(); err != nil {
 		return 0, &Exit{Code: killedCode, Failure: err.Error()}
 	}
@@ -200,20 +200,20 @@ func (s *supervisor) holdJob() (time.Duration, *Exit) {
 		s.stopCount++
 		s.stopNumber.Store(s.stopCount)
 	}
-	if len(s.pendingInspections) > 0 {
-		request := s.pendingInspections[0]
+	if len(s.pendingRechecks) > 0 {
+		request := s.pendingRechecks[0]
 		if exit := request.check(); exit != nil {
 			return 0, exit
 		}
-		s.pendingInspections = s.pendingInspections[1:]
+		s.pendingRechecks = s.pendingRechecks[1:]
 		close(request.passed)
 		return 0, nil
 	}
-	if s.order.PauseNumber != 0 && s.order.PauseNumber != s.reportedPauseNumber {
-		s.reportedPauseNumber = s.order.PauseNumber
-		s.sendEvent(event{PauseNumber: s.order.PauseNumber})
+	if s.directive.PauseNumber != 0 && s.directive.PauseNumber != s.reportedPauseNumber {
+		s.reportedPauseNumber = s.directive.PauseNumber
+		s.sendEvent(event{PauseNumber: s.directive.PauseNumber})
 	}
-	return math.MaxInt64, nil // Only an order changes anything.
+	return math.MaxInt64, nil // Only a directive changes anything.
 }
 
 func (s *supervisor) startCommand() error {
@@ -251,7 +251,7 @@ func (s *supervisor) forkCommand(path string) (err error) {
 		return os.NewSyscallError("sched_setattr", err)
 	}
 	// A user namespace keeps its creator's soft limit as a bound, whatever limit the job sets itself.
-	if err := setProcessLimit(MaxProcessCount); err != nil {
+	if err := lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount, maxThreadCount); err != nil {
 		return err
 	}
 	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: s.setup.OwnerID, Size: 1}}
@@ -262,7 +262,7 @@ func (s *supervisor) forkCommand(path string) (err error) {
 			Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
 		},
 	})
-	return errors.Join(err, setProcessLimit(MaxProcessCount+reservedThreadCount))
+	return errors.Join(err, lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount))
 }
 
 // collectChildren reaps orphans and records ptrace stops. It returns the command's exit, or nil.

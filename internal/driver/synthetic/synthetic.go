@@ -33,8 +33,8 @@ const mismatchExitCode = 70
 // Driver starts synthetic jobs.
 type Driver struct{}
 
-// link is the content of an output.
-type link struct {
+// chainRecord is the content of an output.
+type chainRecord struct {
 	Index    uint64 `json:"index"`
 	Epoch    uint64 `json:"epoch"`
 	WorkDone int64  `json:"work_done_microjoules"`
@@ -51,7 +51,7 @@ type instance struct {
 	state   stateFile
 	isReady bool
 	// next is the output to stage next, with the WorkDone of the previous one.
-	next link
+	next chainRecord
 }
 
 // Start returns at once. The instance writes or verifies its state in the background.
@@ -61,7 +61,7 @@ func (Driver) Start(_ context.Context, job driver.Job) (driver.Instance, error) 
 	i := &instance{
 		job: job, stop: stop,
 		state: stateFile{path: filepath.Join(job.StateDirectory, "state"), size: task.Spec.StateBytes, taskID: task.Id, epoch: task.Epoch},
-		next:  link{Index: task.Checkpoint.GetOutputCount(), Epoch: task.Epoch},
+		next:  chainRecord{Index: task.Checkpoint.GetOutputCount(), Epoch: task.Epoch},
 	}
 	i.mutex.Lock()
 	go func() {
@@ -102,7 +102,7 @@ func (i *instance) verifyState(ctx context.Context) error {
 		return fmt.Errorf("%w: restored output %s has digest %s, expected %s",
 			driver.ErrJobFailed, filepath.Base(path), digest, committed[len(committed)-1].Digest)
 	}
-	var last link
+	var last chainRecord
 	if err := json.Unmarshal(content, &last); err != nil {
 		return fmt.Errorf("%w: restored output %s: %w", driver.ErrJobFailed, filepath.Base(path), err)
 	}
@@ -149,7 +149,7 @@ func (i *instance) Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output
 		return nil, err
 	}
 	output := &umbrav1.Output{Name: filepath.Base(path), SizeBytes: int64(len(content)), Digest: computeDigest(content)}
-	i.next = link{Index: staged.Index + 1, Epoch: staged.Epoch, WorkDone: workDone, Previous: output.Digest}
+	i.next = chainRecord{Index: staged.Index + 1, Epoch: staged.Epoch, WorkDone: workDone, Previous: output.Digest}
 	return []*umbrav1.Output{output}, nil
 }
 

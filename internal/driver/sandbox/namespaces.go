@@ -20,8 +20,8 @@ import (
 // sources of the mounts are opened before it is covered.
 const stagingRoot = "/tmp"
 
-// isolate turns the supervisor's namespaces into the job's environment.
-func isolate(config setup) error {
+// setUpNamespaces turns the supervisor's namespaces into the job's environment.
+func setUpNamespaces(config setup) error {
 	unix.Umask(0o022)
 	if err := changeOwner(config.StateDirectory, config.OwnerID); err != nil {
 		return err
@@ -42,32 +42,22 @@ func isolate(config setup) error {
 		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte("1"), 0),
 		// Under memory pressure, the kernel kills a job before the agent.
 		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
-		lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount+reservedThreadCount),
-		lowerLimit(unix.RLIMIT_CORE, 0),
+		lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount),
+		lowerLimit(unix.RLIMIT_CORE, 0, 0),
 		// With these, the job cannot leave the scheduling policy that it starts with.
-		lowerLimit(unix.RLIMIT_NICE, 0),
-		lowerLimit(unix.RLIMIT_RTPRIO, 0),
+		lowerLimit(unix.RLIMIT_NICE, 0, 0),
+		lowerLimit(unix.RLIMIT_RTPRIO, 0, 0),
 		os.Chdir(WorkingDirectory),
 	)
 }
 
-func lowerLimit(resource int, value uint64) error {
+// lowerLimit sets the soft and hard limits of resource, each within the present hard one.
+func lowerLimit(resource int, soft, hard uint64) error {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(resource, &limit); err != nil {
 		return os.NewSyscallError("getrlimit", err)
 	}
-	value = min(value, limit.Max)
-	return os.NewSyscallError("setrlimit", syscall.Setrlimit(resource, &syscall.Rlimit{Cur: value, Max: value}))
-}
-
-// setProcessLimit sets the soft RLIMIT_NPROC, within the hard one.
-func setProcessLimit(count uint64) error {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(unix.RLIMIT_NPROC, &limit); err != nil {
-		return os.NewSyscallError("getrlimit", err)
-	}
-	limit.Cur = min(count, limit.Max)
-	return os.NewSyscallError("setrlimit", syscall.Setrlimit(unix.RLIMIT_NPROC, &limit))
+	return os.NewSyscallError("setrlimit", syscall.Setrlimit(resource, &syscall.Rlimit{Cur: min(soft, limit.Max), Max: min(hard, limit.Max)}))
 }
 
 // changeOwner gives a tree to the job. No process of the job exists yet.
