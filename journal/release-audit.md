@@ -180,7 +180,7 @@ The auditor changed its own harness six times after a failure. No second model r
 | Commit | Setup | Calls | Tasks | Violations |
 | --- | --- | --- | --- | --- |
 | f248feb | 12 machines, three clusters | 187,186 | 59,916 | 68: finding 29 |
-| 20d4919 | One machine, twice 49 faults | 148,045 | 38,651 | 4: finding 30; 1: the harness |
+| A commit that was later rebased | One machine, twice 49 faults | 148,045 | 38,651 | 4: finding 30; 1: the harness |
 | 59ceea9 | 12 machines, three clusters | 162,523 | 52,073 | 0 |
 | b13e50a | Race detector, 10 faults | 16,454 | 4,658 | 0, and finding 31 |
 | 7b73258, f43fa70 | One machine, twice 51 faults | 217,266 | 56,678 | 3: finding 33; 2: the harness |

@@ -3,7 +3,7 @@
 Servers have 8 cores and 32 GiB, each on its own virtual machine. Each leads one shard and follows two.
 Traffic passes through user-space tunnels that take 1 to 1.5 of a server's cores, and a round trip is about
 2 ms. The 64,000 cells are 75 agent processes on other machines. Every figure here is from one run;
-[throughput.md](../docs/throughput.md) has the current ones.
+[The measurements of 0.1.0](measurements-0.1.0.md) has the current ones.
 
 ## The full load, at first
 
@@ -82,7 +82,7 @@ server that had to forward it. It now asks the silent server whether it still le
 
 ## The full load with the wave
 
-[throughput.md](../docs/throughput.md) has the two valid runs. During the ramps a server's three loops together used a
+[The measurements of 0.1.0](measurements-0.1.0.md) has the two valid runs. During the ramps a server's three loops together used a
 third of a core, marking 0.4 and compaction 0.3, and half of the machine was idle. So no stage is near its limit, and we
 have not found what takes the p99 from 25 ms to between 50 and 110 late in the wave.
 
@@ -124,7 +124,7 @@ sent nothing to the other 14. Some shard of 15 is paused five times as often as 
 
 So the window is now 15,000 for each shard at every size. It no longer overloads the slowest shard, because a server's flow control holds
 a stream's excess in the client. A large window could flatter the result by letting a slow shard fall behind, so
-[throughput.md](../docs/throughput.md#scaling) also gives the slowest shard's rate. Nothing in the design changed.
+[The measurements of 0.1.0](measurements-0.1.0.md#scaling) also gives the slowest shard's rate. Nothing in the design changed.
 
 We took that for the whole answer, at about 4.5 times. The final passes, on a new set of machines, gave 3.6, 3.3 and 4.8. That set was less even:
 one machine lost a core to its host and decided 21,000 to 23,000 a second, and the queues now stayed at the same three servers. So the window was one cause,
@@ -263,7 +263,7 @@ With the fix of transfer heat (`2b14e75`), the same file on all 32 cores, with d
 
 The second left 284,787 requests unanswered. Its late growth looks like the kernel refilling freed huge pages after a burst, which
 [shard-loop.md](shard-loop.md) describes and which has been fixed since, but we did not confirm that. The 14 minutes in
-[throughput.md](../docs/throughput.md#soak) had no burst.
+[The measurements of 0.1.0](measurements-0.1.0.md#soak) had no burst.
 
 ## What breaks first at 1,000 times
 

@@ -7,7 +7,7 @@ the same time.
 
 The machine was a 32-core Zen 5 guest that other work kept at a load of 20 to 100. A pointer chase took 9 ns over
 512 KiB and 170 to 250 ns over anything larger. End-to-end figures are single runs, and show only a direction.
-[Throughput](../docs/throughput.md) has the final ones.
+[The measurements of 0.1.0](measurements-0.1.0.md) has the final ones.
 
 ## The store
 

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 var (
@@ -97,6 +98,15 @@ func TestManualExplainsEveryReasonCode(t *testing.T) {
 		// A row may shorten a code to what follows its first word.
 		if _, suffix, _ := strings.Cut(strings.ToUpper(name), "_"); !strings.Contains(page, "`"+strings.ToUpper(name)+"`") && !strings.Contains(page, "`_"+suffix+"`") {
 			t.Errorf("docs/api.md lacks the reason code %s", name)
+		}
+	}
+}
+
+func TestJournalIndexListsEveryEntry(t *testing.T) {
+	index := string(require.Value(os.ReadFile("../../journal/README.md")))
+	for _, entry := range require.Value(os.ReadDir("../../journal")) {
+		if name := entry.Name(); name != "README.md" && !strings.Contains(index, "]("+name+")") {
+			t.Errorf("journal/README.md lacks a row for %s", name)
 		}
 	}
 }
