@@ -68,10 +68,16 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}
-	if config.Injector, err = fault.Listen(options.faultSocket); err != nil {
+	injector, err := fault.Listen(options.faultSocket)
+	if err != nil {
 		return err
 	}
-	defer config.Injector.Close()
+	defer injector.Close()
+	config.Dial = injector.DialContext
+	config.WrapTransfer = injector.WrapTransfer
+	config.Disk = injector
+	config.ReachPoint = injector.ReachPoint
+	config.BeginWork = newMaxProcsController(len(config.Credentials.Identity().Cells)).beginWork
 	if config.Listener, err = net.Listen("tcp", options.listenAddress); err != nil {
 		return err
 	}
@@ -80,6 +86,7 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 		return newUsageError("--listen is %s, which other nodes cannot dial: pass --advertise", options.listenAddress)
 	}
 	config.TransferAddress = cmp.Or(config.TransferAddress, config.Listener.Addr().String())
+	config.Listener = injector.WrapListener(config.Listener)
 	if options.metricsListenAddress != "" {
 		listener, err := net.Listen("tcp", options.metricsListenAddress)
 		if err != nil {

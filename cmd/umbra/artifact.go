@@ -46,7 +46,8 @@ func newArtifactUploadCommand() *cobra.Command {
 			defer file.Close()
 			onProgress, eraseProgress := startTransferProgress(command)
 			artifact, err := cluster.UploadArtifact(command.Context(), cluster.tenant, cmp.Or(name, filepath.Base(arguments[0])), file, info.Size(), onProgress)
-			if eraseProgress(); err != nil {
+			eraseProgress()
+			if err != nil {
 				return err
 			}
 			return printArtifact(command, artifact)
@@ -66,7 +67,8 @@ func newArtifactDownloadCommand() *cobra.Command {
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			onProgress, eraseProgress := startTransferProgress(command)
 			artifact, err := cluster.DownloadArtifact(command.Context(), cluster.tenant, arguments[0], cmp.Or(outputPath, path.Base(arguments[0])), onProgress)
-			if eraseProgress(); err != nil {
+			eraseProgress()
+			if err != nil {
 				return err
 			}
 			return printArtifact(command, artifact)

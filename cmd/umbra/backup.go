@@ -56,7 +56,8 @@ func downloadBackup(command *cobra.Command, cluster *connection, destination io.
 	stream, err := umbrav1.NewBackupServiceClient(cluster).CreateBackup(command.Context(), &umbrav1.CreateBackupRequest{})
 	for err == nil {
 		var response *umbrav1.CreateBackupResponse
-		if response, err = stream.Recv(); errors.Is(err, io.EOF) {
+		response, err = stream.Recv()
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			_, err = destination.Write(response.Data)

@@ -32,7 +32,8 @@ Exits 0 only if no promise was violated.`,
 		Example: "  umbra bench --rate 10000,20000 --duration 20s\n  umbra bench --config cluster.json --protocol unary --rate 400",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Progress = command.OutOrStdout(); isJSONRequested(command) {
+			options.Progress = command.OutOrStdout()
+			if isJSONRequested(command) {
 				options.Progress = command.ErrOrStderr()
 			}
 			if options.ProfileDuration > 0 && options.Directory == "" {

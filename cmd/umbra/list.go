@@ -34,7 +34,8 @@ func printList[Item any](command *cobra.Command, items iter.Seq2[Item, error], h
 			}
 			rows.addRow(markEmptyValues(formatRow(item))...)
 		}
-		if rowCount++; err != nil {
+		rowCount++
+		if err != nil {
 			return finish(err)
 		}
 	}
@@ -104,7 +105,7 @@ func iterateSlice[Item any](items []Item) iter.Seq2[Item, error] {
 	}
 }
 
-// escapeFormulas spares most text the pattern, which would take a third of an export's time.
+// escapeFormulas skips the pattern for most text, which would take a third of an export's time.
 func escapeFormulas(text string) string {
 	if first, _ := utf8.DecodeRuneInString(text); (unicode.IsLetter(first) || unicode.IsDigit(first)) && !strings.Contains(text, ";") {
 		return text

@@ -25,7 +25,8 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	}
 	prefix := "umbra: "
 	for line := range strings.Lines(describeError(err)) {
-		if line = strings.TrimSpace(line); line != "" {
+		line = strings.TrimSpace(line)
+		if line != "" {
 			fmt.Fprintln(stderr, prefix+escapeText(line))
 			prefix = "       "
 		}

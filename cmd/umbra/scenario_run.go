@@ -23,7 +23,8 @@ Writes report.json, tasks.jsonl and history.jsonl.gz. Exits 0 only if no promise
 		Example: "  umbra scenario run wave.jsonl.gz --output results --servers 5",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if options.ScenarioPath = arguments[0]; options.OutputDirectory == "" {
+			options.ScenarioPath = arguments[0]
+			if options.OutputDirectory == "" {
 				return newUsageError("--output is required")
 			}
 			options.OnNote = func(at time.Duration, text string) {

@@ -50,7 +50,8 @@ func newTaskExplainCommand() *cobra.Command {
 				return err
 			}
 			return printResult(command, response, func(rows *table) {
-				task, outlook, now := response.Task, response.Outlook, time.Now()
+				task, outlook := response.Task, response.Outlook
+				now := time.Now()
 				if outlook == nil {
 					outlook = task.Decision
 				}

@@ -75,7 +75,8 @@ func selectTasks(command *cobra.Command, cluster *connection, requestIDs []strin
 	if err != nil {
 		return nil, err
 	}
-	if tasks, err = collectTasks(command.Context(), cluster, filter); err == nil && len(tasks) == 0 {
+	tasks, err = collectTasks(command.Context(), cluster, filter)
+	if err == nil && len(tasks) == 0 {
 		err = exitError{errors.New("no task matches the filter"), exitNotFound}
 	}
 	return tasks, err

@@ -32,7 +32,8 @@ func newTaskListCommand() *cobra.Command {
 		tasks := func(yield func(*umbrav1.Task, error) bool) {
 			count := uint(0)
 			for task, err := range cluster.ListTasks(command.Context(), filter) {
-				if count++; !yield(task, err) || count == *limit {
+				count++
+				if !yield(task, err) || count == *limit {
 					return
 				}
 			}

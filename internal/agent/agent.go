@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
@@ -55,9 +56,17 @@ type Config struct {
 	// HasSessionPerCell gives each cell a connection of its own, which only costs more. It is
 	// for loading the servers as one agent process a cell would; see journal/scale-out.md.
 	HasSessionPerCell bool
-	// Injector may be nil.
-	Injector *fault.Injector
-	Logger   *slog.Logger
+	// Dial connects to servers and peers, but not to the sensor.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// WrapTransfer wraps each authenticated connection to a peer.
+	WrapTransfer func(net.Conn) net.Conn
+	// Disk is called before each write and sync.
+	Disk checkpoint.DiskFaults
+	// ReachPoint is called at each step of a move, and may block.
+	ReachPoint func(context.Context, fault.Point, fault.Move)
+	// BeginWork is called before work on byteCount bytes of data, and its result afterwards.
+	BeginWork func(byteCount int64) (endWork func())
+	Logger    *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -77,15 +86,13 @@ type agent struct {
 	lease          readingLease
 	metrics        *metrics
 	timers         timerQueue
-	threads        *threadGovernor
 	connectionPool *checkpoint.ConnectionPool
 	writeBacklog   writeBacklog
 	// goroutines tracks everything that Run waits for.
 	goroutines sync.WaitGroup
 }
 
-// Run serves the cells until ctx ends, and then stops their jobs. It closes
-// config.Listener, and adjusts the GOMAXPROCS of the process.
+// Run serves the cells until ctx ends, and then stops their jobs. It closes config.Listener.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	identity := config.Credentials.Identity()
@@ -101,12 +108,14 @@ func Run(ctx context.Context, config Config) error {
 	if a.record, err = a.describeProcess(directory.diskID); err != nil {
 		return err
 	}
-	if a.exits, err = openExitLog(config.DataDirectory, config.Injector); err != nil {
+	if a.exits, err = openExitLog(config.DataDirectory, config.Disk); err != nil {
 		return err
 	}
-	a.sensor, a.timers.changed, a.threads = newSensor(a), newSignal(), newThreadGovernor(len(identity.Cells))
+	a.sensor = newSensor(a)
+	a.timers.changed = wait.NewSignal()
 	a.writeBacklog.sampledAt = a.startedAt
-	a.lease.agent, a.connectionPool = a, newConnectionPool(len(identity.Cells))
+	a.lease.agent = a
+	a.connectionPool = newConnectionPool(len(identity.Cells))
 	if err := a.createCells(identity.Cells); err != nil {
 		return err
 	}
@@ -119,7 +128,7 @@ func Run(ctx context.Context, config Config) error {
 	a.goroutines.Go(a.lease.run)
 	a.goroutines.Go(a.acceptTransfers)
 	a.goroutines.Go(a.startSessions)
-	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Injector.DialContext) })
+	a.goroutines.Go(func() { enroll.RunRenewal(ctx, a.Credentials, a.Dial) })
 	a.goroutines.Go(func() { a.exits.run(ctx, a.Logger) })
 	<-ctx.Done()
 	for _, c := range a.cells {
@@ -170,20 +179,8 @@ func (a *agent) createCells(names []string) error {
 // getTime returns the milliseconds since the process started, on the monotonic clock.
 func (a *agent) getTime() int64 { return time.Since(a.startedAt).Milliseconds() }
 
-// signal wakes one goroutine. Notifications that it has not yet consumed merge into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // computeRetryDelay returns a jittered, exponential delay. Its cap is well below
-// the silence after which the planner calls a cell unreachable.
+// the heartbeat age after which the planner calls a cell unreachable.
 func computeRetryDelay(failureCount int) time.Duration {
 	limit := min(time.Second, 20*time.Millisecond<<min(failureCount, 8))
 	return limit/4 + rand.N(limit*3/4)

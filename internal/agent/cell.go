@@ -51,7 +51,7 @@ type cell struct {
 	isYielding bool
 	cancels    map[*core.Operation]context.CancelFunc
 	workspaces map[uint64]*workspace
-	// advanced, if not nil, is closed by the next advance.
+	// advanced, if not nil, is closed by the next advanceCore.
 	advanced chan struct{}
 }
 
@@ -63,7 +63,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	}
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
-	c.store.Faults = a.Injector
+	c.store.Faults = a.Disk
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
 		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
@@ -82,21 +82,22 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 
 func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }
 
-// update passes input to the core, and lets the core act.
-func (c *cell) update(input func(now int64)) {
+// applyInput passes input to the core, and lets the core act.
+func (c *cell) applyInput(input func(now int64)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := c.readClock()
 	input(now)
-	c.advance(now)
+	c.advanceCore(now)
 }
 
 // readClock returns the time for an input to the core, after applying any expiry of the lease before it.
 func (c *cell) readClock() int64 {
 	now, hadLease := c.agent.getTime(), c.hasLease
 	expiresAt := c.agent.lease.expiresAt.Load()
-	if c.hasLease = now < expiresAt; hadLease && !c.hasLease {
-		c.advance(expiresAt) // The sandboxes stopped then, even if this process was stalled.
+	c.hasLease = now < expiresAt
+	if hadLease && !c.hasLease {
+		c.advanceCore(expiresAt) // The sandboxes stopped then, even if this process was stalled.
 	}
 	if c.hasLease || now >= expiresAt+sensorLossDelay {
 		c.core.SetSensorLost(!c.hasLease)
@@ -104,7 +105,7 @@ func (c *cell) readClock() int64 {
 	return now
 }
 
-func (c *cell) advance(now int64) {
+func (c *cell) advanceCore(now int64) {
 	if c.isClosed {
 		return
 	}
@@ -143,7 +144,7 @@ func (c *cell) waitUntil(ctx context.Context, condition func() bool) error {
 		c.mutex.Lock()
 		if condition() {
 			c.mutex.Unlock()
-			c.update(func(int64) {})
+			c.applyInput(func(int64) {})
 			return nil
 		}
 		if c.advanced == nil {
@@ -167,7 +168,7 @@ func (c *cell) close() {
 }
 
 func (c *cell) setReading(reading core.Reading) {
-	c.update(func(int64) { c.reading = reading })
+	c.applyInput(func(int64) { c.reading = reading })
 }
 
 func (c *cell) StartOperation(operation *core.Operation) {
@@ -175,11 +176,11 @@ func (c *cell) StartOperation(operation *core.Operation) {
 	c.cancels[operation] = cancel
 	c.agent.goroutines.Go(func() {
 		defer cancel()
-		defer c.agent.threads.beginWork(operation.DataBytes)()
+		defer c.agent.BeginWork(operation.DataBytes)()
 		startedAt := time.Now()
 		result := c.runOperation(ctx, operation)
 		c.recordOperation(ctx, operation, result, time.Since(startedAt))
-		c.update(func(now int64) {
+		c.applyInput(func(now int64) {
 			delete(c.cancels, operation)
 			if c.agent.ctx.Err() == nil {
 				c.core.CompleteOperation(now, operation, result)
@@ -209,7 +210,7 @@ func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
 
 func (c *cell) SetPowerShare(taskID uint64, share float64) {
 	w := c.workspaces[taskID]
-	c.holdToGrant(w, share)
+	c.limitProgramCores(w, share)
 	w.instance.SetPowerShare(share)
 }
 
@@ -226,8 +227,8 @@ func (c *cell) SetDraw(draw core.Draw) {
 
 func (c *cell) RecordEvent(event *umbrav1.JobEvent) { c.agent.sensor.queueEvent(event) }
 
-func (c *cell) AcknowledgeRequests(taskID, ticket uint64) {
-	c.workspaces[taskID].answeredTicket = ticket
+func (c *cell) AcknowledgeRequests(taskID, requestID uint64) {
+	c.workspaces[taskID].acknowledgedRequestID = requestID
 }
 
 func (c *cell) SaveExit(exit *ledgerpb.ExitReport) { c.agent.exits.saveExit(c.name, exit) }

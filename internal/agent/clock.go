@@ -36,11 +36,12 @@ func (c *ledgerClock) addSample(now, ledgerTime int64) bool {
 		offset = sample
 	}
 	if !c.hasSample || now >= c.windowEnd {
-		// A window that ended in silence holds too few samples to judge by.
+		// A window that ended without messages holds too few samples to judge by.
 		if c.hasSample && now < c.windowEnd+clockWindow && c.windowMaximum < offset-10*clockTolerance {
 			offset = c.windowMaximum
 		}
-		c.hasSample, c.windowEnd, c.windowMaximum = true, now+clockWindow, sample
+		c.hasSample = true
+		c.windowEnd, c.windowMaximum = now+clockWindow, sample
 	}
 	c.offset.Store(offset)
 	return offset != previous

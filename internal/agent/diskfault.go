@@ -38,7 +38,8 @@ func (w *workspace) findSpaceShortage() (string, error) {
 	if err != nil || freeBytes >= neededBytes {
 		return "", err
 	}
-	if neededBytes -= measureDiskUsage(w.job.StateDirectory); freeBytes >= neededBytes {
+	neededBytes -= measureDiskUsage(w.job.StateDirectory)
+	if freeBytes >= neededBytes {
 		return "", nil
 	}
 	return fmt.Sprintf("the cell's disk has %d bytes free, and the job may write %d", freeBytes, neededBytes), nil

@@ -29,7 +29,7 @@ func TestWriteBacklogGrowsWithWritesAndDrains(t *testing.T) {
 		{time.Second, 10e6, 0}, {2 * time.Second, 210e6, 9 * time.Second}, {5 * time.Second, 210e6, 6 * time.Second},
 		{6 * time.Second, 100e9, maxWriteBacklog}, {time.Minute, 100e9, 0},
 	} {
-		if actual := backlog.estimate(start.Add(step.elapsed), step.writtenBytes); actual != step.expected {
+		if actual := backlog.estimateDuration(start.Add(step.elapsed), step.writtenBytes); actual != step.expected {
 			t.Errorf("backlog after %v and %d bytes = %v, expected %v", step.elapsed, step.writtenBytes, actual, step.expected)
 		}
 	}

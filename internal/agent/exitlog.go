@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
-	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -40,9 +40,9 @@ const (
 // resumes from its checkpoint, and so is keeping an obsolete one, since the
 // ledger checks its epoch.
 type exitLog struct {
-	path     string
-	injector *fault.Injector
-	sync     durable.Syncer
+	path string
+	disk checkpoint.DiskFaults
+	sync durable.Syncer
 	// due fires once the oldest unwritten exit may be exitSaveDelay old. It is stopped while no exit is pending.
 	due *time.Timer
 
@@ -65,9 +65,9 @@ type pendingExit struct {
 	isWritten bool
 }
 
-func openExitLog(directory string, injector *fault.Injector) (*exitLog, error) {
+func openExitLog(directory string, disk checkpoint.DiskFaults) (*exitLog, error) {
 	l := &exitLog{
-		path: filepath.Join(directory, exitLogName), injector: injector, sync: (*os.File).Sync, due: time.NewTimer(exitSaveDelay),
+		path: filepath.Join(directory, exitLogName), disk: disk, sync: (*os.File).Sync, due: time.NewTimer(exitSaveDelay),
 		pending: map[exitKey]pendingExit{}, recordCount: -1,
 	}
 	encoded, err := os.ReadFile(l.path)
@@ -134,7 +134,8 @@ func (l *exitLog) scheduleFlushLocked() {
 func (l *exitLog) forgetExit(cell string, taskID uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if delete(l.pending, exitKey{cell, taskID}); len(l.pending) == 0 {
+	delete(l.pending, exitKey{cell, taskID})
+	if len(l.pending) == 0 {
 		l.isDueSet = false
 		l.due.Stop()
 	}
@@ -171,10 +172,10 @@ func (l *exitLog) flush(minAge time.Duration) error {
 		encoded = binary.BigEndian.AppendUint32(encoded, uint32(len(record)))
 		encoded = append(binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(record)), record...)
 	}
-	if err := l.injector.CheckWrite(); err != nil {
+	if err := l.disk.CheckWrite(); err != nil {
 		return err
 	}
-	l.injector.DelaySync()
+	l.disk.DelaySync()
 	var err error
 	if isRewrite {
 		recordCount, err = 0, l.sync.WriteFile(l.path, append([]byte(exitLogHeader), encoded...), 0o600)

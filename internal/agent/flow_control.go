@@ -73,6 +73,6 @@ func (c *cell) confirmReceiveLimit(limit *int64, excessBytes int64) {
 		time.AfterFunc(excessPollInterval, func() { c.agent.sensor.repeatDraw(c) })
 	}
 	if possibleBytes := max(*limit, excessBytes); c.flowControl.possibleBytes.Swap(possibleBytes) > possibleBytes {
-		c.update(func(int64) {}) // A job may be waiting for that heat.
+		c.applyInput(func(int64) {}) // A job may be waiting for that heat.
 	}
 }

@@ -41,7 +41,7 @@ func TestJobGetsHeatOnlyAfterHardwareConfirmsLowerReceiveLimit(t *testing.T) {
 		f.confirmRequest(raised)
 		unlimited := takeRequest(0, nil)
 
-		f.cell.update(func(int64) { f.cell.reading.Power = testJobPower })
+		f.cell.applyInput(func(int64) { f.cell.reading.Power = testJobPower })
 		f.confirmRequest(unlimited)
 		lowered := takeRequest(0, new(int64(freeBytes)))
 		f.expectPower(0)

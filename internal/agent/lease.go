@@ -41,7 +41,7 @@ func (l *readingLease) enforceExpiry() bool {
 
 func (l *readingLease) advanceCells() {
 	for _, c := range l.agent.cells {
-		c.update(func(int64) {})
+		c.applyInput(func(int64) {})
 	}
 }
 
@@ -59,7 +59,8 @@ func (l *readingLease) run() {
 		} else if hadExpired && !hasExpired {
 			a.Logger.Info("the sensor has confirmed its readings")
 		}
-		if delay, hadExpired = time.Until(l.getExpiryTime()), hasExpired; hasExpired {
+		delay, hadExpired = time.Until(l.getExpiryTime()), hasExpired
+		if hasExpired {
 			delay = heartbeatInterval / 4
 		}
 	}

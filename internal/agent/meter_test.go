@@ -16,7 +16,7 @@ func (f *fakeSensor) expectHeatToReceive(awaitedBytes int64, expected bool) {
 
 func (f *fakeSensor) setPowerLimit(power int64) {
 	f.t.Helper()
-	f.cell.update(func(int64) { f.cell.reading.Power = power })
+	f.cell.applyInput(func(int64) { f.cell.reading.Power = power })
 	f.expectPower(power)
 }
 

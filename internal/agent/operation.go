@@ -22,15 +22,15 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 	var err error
 	switch operation.Kind {
 	case core.OperationPrepare:
-		err = c.getWorkspace(operation.ID).prepare(ctx, operation)
+		err = c.getWorkspace(operation.ID).prepareArrival(ctx, operation)
 	case core.OperationStart:
 		result.Content, err = c.getWorkspace(operation.ID).startInstance(ctx, operation.Task)
 	case core.OperationCapture:
-		err = c.getWorkspace(operation.ID).capture(ctx, operation, &result)
+		err = c.getWorkspace(operation.ID).captureVersion(ctx, operation, &result)
 	case core.OperationStop:
 		err = c.getWorkspace(operation.ID).remove(operation.KeepsLogs)
 	case core.OperationReplicate:
-		result, err = c.replicate(ctx, operation)
+		result, err = c.replicateVersion(ctx, operation)
 	case core.OperationCheck:
 		err = c.checkCopy(ctx, operation)
 	case core.OperationFetch:
@@ -115,8 +115,9 @@ func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operatio
 		for version := range parts {
 			part := *operation
 			part.Content = &ledgerpb.Content{Epoch: version.Epoch, Sequence: version.Sequence}
-			sent, _ := c.replicate(ctx, &part)
-			if result.BytesSent += sent.BytesSent; len(sent.Receipts) < len(part.Cells) {
+			sent, _ := c.replicateVersion(ctx, &part)
+			result.BytesSent += sent.BytesSent
+			if len(sent.Receipts) < len(part.Cells) {
 				return
 			}
 		}
@@ -126,7 +127,7 @@ func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operatio
 	return c.store.Capture(ctx, request)
 }
 
-func (c *cell) replicate(ctx context.Context, operation *core.Operation) (core.Result, error) {
+func (c *cell) replicateVersion(ctx context.Context, operation *core.Operation) (core.Result, error) {
 	chain := make([]checkpoint.Peer, len(operation.Cells))
 	for index, name := range operation.Cells {
 		chain[index].Name = name
@@ -158,7 +159,7 @@ func (c *cell) replicate(ctx context.Context, operation *core.Operation) (core.R
 // reachPoint lets a fault test hold the move that task, the source's record, describes.
 func (c *cell) reachPoint(ctx context.Context, point fault.Point, task *ledgerpb.Task) {
 	if task.GetMove() != nil {
-		c.agent.Injector.ReachPoint(ctx, point, fault.Move{SourceCell: task.Cell, TargetCell: task.Move.Target})
+		c.agent.ReachPoint(ctx, point, fault.Move{SourceCell: task.Cell, TargetCell: task.Move.Target})
 	}
 }
 

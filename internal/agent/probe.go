@@ -21,9 +21,9 @@ const (
 
 // probeDisk writes and syncs a small file beside the cell's store.
 func (c *cell) probeDisk() error {
-	backlog := c.agent.writeBacklog.estimate(time.Now(), readWrittenBytes())
-	c.update(func(int64) { c.core.ExtendProbe(backlog.Milliseconds()) })
-	if err := errors.Join(c.agent.Injector.CheckWrite(), os.MkdirAll(c.directory, 0o700)); err != nil {
+	backlog := c.agent.writeBacklog.estimateDuration(time.Now(), readWrittenBytes())
+	c.applyInput(func(int64) { c.core.ExtendProbe(backlog.Milliseconds()) })
+	if err := errors.Join(c.agent.Disk.CheckWrite(), os.MkdirAll(c.directory, 0o700)); err != nil {
 		return err
 	}
 	if _, err := measureFreeSpace(c.directory); err != nil {
@@ -35,7 +35,7 @@ func (c *cell) probeDisk() error {
 		return err
 	}
 	_, err = file.Write(make([]byte, probeBytes))
-	c.agent.Injector.DelaySync()
+	c.agent.Disk.DelaySync()
 	return errors.Join(err, file.Sync(), file.Close(), os.Remove(path))
 }
 
@@ -48,9 +48,9 @@ type writeBacklog struct {
 	duration     time.Duration
 }
 
-// estimate takes the process's total of writtenBytes at now. It assumes that those since the last call are
+// estimateDuration takes the process's total of writtenBytes at now. It assumes that those since the last call are
 // all recent, and so may overestimate by what a disk at minWriteRate writes in the time between two probes.
-func (b *writeBacklog) estimate(now time.Time, writtenBytes uint64) time.Duration {
+func (b *writeBacklog) estimateDuration(now time.Time, writtenBytes uint64) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	added := time.Duration(float64(max(writtenBytes, b.writtenBytes)-b.writtenBytes) / minWriteRate * float64(time.Second))

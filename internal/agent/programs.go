@@ -32,8 +32,8 @@ func (m *programMeter) addUsage(usage driver.Usage) {
 	}
 }
 
-// holdToGrant limits a program to the cores that its share of the power pays for, and has the sensor told what it uses.
-func (c *cell) holdToGrant(w *workspace, share float64) {
+// limitProgramCores limits a program to the cores that its share of the power pays for, and has the sensor told what it uses.
+func (c *cell) limitProgramCores(w *workspace, share float64) {
 	instance, isMetered := w.instance.(driver.Metered)
 	if !isMetered {
 		return
@@ -58,7 +58,8 @@ func (s *sensor) meterPrograms() {
 		for taskID, meter := range meters {
 			usage, hasEnded := meter.instance.GetUsage()
 			previous := meter.millicores
-			if meter.addUsage(usage); hasEnded {
+			meter.addUsage(usage)
+			if hasEnded {
 				delete(meters, taskID)
 			}
 			if hasEnded || meter.millicores != previous {

@@ -34,7 +34,7 @@ func TestSensorIsToldWhatAProgramUsesUntilItEnds(t *testing.T) {
 	a, program := &agent{}, &fakeProgram{}
 	a.sensor = newSensor(a)
 	c := &cell{agent: a}
-	c.holdToGrant(&workspace{instance: program, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 30_000}}}}, 0.5)
+	c.limitProgramCores(&workspace{instance: program, job: driver.Job{Task: &ledgerpb.Task{Spec: &ledgerpb.Spec{Power: 30_000}}}}, 0.5)
 	if program.coreLimit != 2 {
 		t.Errorf("core limit = %g for 15 W, expected 2", program.coreLimit)
 	}

@@ -24,7 +24,7 @@ const (
 
 // reconnector chooses the server, the delay and the timeouts of a session's next attempt.
 //
-// A refused connection is cheap, and is repeated within a second. Silence may mean
+// A refused connection is cheap, and is repeated within a second. A timeout may mean
 // that the whole fleet is cut off or reconnecting, and attempts that come faster than
 // they complete would then all time out, for good. So each timeout is extended by a
 // random part of the window in which the leader can take every session of its shard.
@@ -81,13 +81,15 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 		r.timeoutGrowth, r.timedOutAt = min(r.getTimeoutGrowth()+timeoutStep, maxTimeoutGrowth), time.Now()
 	}
 	if last.wasConnected {
-		r.leader, r.failureCount, r.isRedirected = r.address, 0, false
+		r.leader = r.address
+		r.failureCount, r.isRedirected = 0, false
 		if !last.hasTimedOut {
 			delay = electionDelay + rand.N(max(reconnectSpread/time.Duration(r.cellCount), r.getWindow()/2))
 		}
 	}
 	// A redirect is not followed twice in a row, so a cycle of them cannot spin.
-	if r.isRedirected = last.redirect != "" && last.redirect != r.address && !r.isRedirected; r.isRedirected {
+	r.isRedirected = last.redirect != "" && last.redirect != r.address && !r.isRedirected
+	if r.isRedirected {
 		r.address = last.redirect
 		return delay
 	}
@@ -97,7 +99,8 @@ func (r *reconnector) planAttempt(last attemptResult) (delay time.Duration) {
 		r.address = r.leader
 		return delay
 	}
-	if r.serverIndex++; r.chooseServer(r.serverIndex) == r.address {
+	r.serverIndex++
+	if r.chooseServer(r.serverIndex) == r.address {
 		r.serverIndex++
 	}
 	r.address = r.chooseServer(r.serverIndex)

@@ -13,6 +13,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 )
 
@@ -30,9 +31,9 @@ var errDisplaced = errors.New("another process has the cells of this one")
 // from the network still senses its limits.
 type sensor struct {
 	agent  *agent
-	queued signal
+	queued wait.Signal
 	// regained is notified when a displaced cell returns to this process.
-	regained signal
+	regained wait.Signal
 	// requestNumber is that of the last request on the current stream.
 	requestNumber atomic.Uint64
 
@@ -55,7 +56,7 @@ type sensor struct {
 }
 
 func newSensor(a *agent) *sensor {
-	return &sensor{agent: a, displacedCells: map[*cell]bool{}, closeStream: func() {}, regained: newSignal(), queued: newSignal(), programs: map[*cell]map[uint64]*programMeter{}}
+	return &sensor{agent: a, displacedCells: map[*cell]bool{}, closeStream: func() {}, regained: wait.NewSignal(), queued: wait.NewSignal(), programs: map[*cell]map[uint64]*programMeter{}}
 }
 
 func (s *sensor) getBackplane() (address string, key []byte) {
@@ -90,7 +91,7 @@ func (s *sensor) markDrawPending(c *cell) {
 	if !c.isDrawPending {
 		c.isDrawPending = true
 		s.changedCells = append(s.changedCells, c)
-		s.queued.notify()
+		s.queued.Notify()
 	}
 }
 
@@ -101,7 +102,7 @@ func (s *sensor) queueEvent(event *umbrav1.JobEvent) {
 	defer s.mutex.Unlock()
 	if len(s.events) < maxQueuedEvents {
 		s.events = append(s.events, event)
-		s.queued.notify()
+		s.queued.Notify()
 	} else {
 		s.droppedEventCount++
 	}
@@ -115,12 +116,13 @@ func (s *sensor) setDisplaced(c *cell, isDisplaced bool) (hasChanged bool) {
 	hasChanged = s.displacedCells[c] != isDisplaced
 	switch {
 	case hasChanged && isDisplaced:
-		if s.displacedCells[c] = true; len(s.displacedCells) == len(s.agent.cells) {
+		s.displacedCells[c] = true
+		if len(s.displacedCells) == len(s.agent.cells) {
 			s.closeStream()
 		}
 	case hasChanged:
 		delete(s.displacedCells, c)
-		s.regained.notify()
+		s.regained.Notify()
 	}
 	return hasChanged
 }
@@ -219,7 +221,8 @@ func (s *sensor) sendRequests(ctx context.Context, stream umbrav1.HardwareServic
 	for attachments := s.attachCells(); ; attachments = nil {
 		a.lease.enforceExpiry() // After a stall of the process, the queued draws are out of date.
 		request, sentAt := s.takeRequest(), a.getTime()
-		if request.Attachments = attachments; stream.Send(request) != nil {
+		request.Attachments = attachments
+		if stream.Send(request) != nil {
 			return
 		}
 		heartbeat.Reset(heartbeatInterval)
@@ -263,7 +266,7 @@ func (s *sensor) takeRequest() *umbrav1.SenseRequest {
 	if len(s.unconfirmedEvents) == 0 {
 		s.unconfirmedEvents = takeBatch(&s.events, (*umbrav1.JobEvent).SizeVT, s.queued)
 	} else {
-		s.queued.notify()
+		s.queued.Notify()
 	}
 	if s.droppedEventCount > 0 {
 		s.agent.Logger.Warn("the queue of job events overflowed", "dropped_event_count", s.droppedEventCount)

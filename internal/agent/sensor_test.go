@@ -64,7 +64,7 @@ func startFakeSensor(t *testing.T) *fakeSensor {
 	}
 	f := &fakeSensor{t: t, cell: a.cells[0], requests: make(chan *umbrav1.SenseRequest, 1), responses: make(chan *umbrav1.SenseResponse)}
 	duration := time.Hour.Milliseconds()
-	f.cell.update(func(now int64) {
+	f.cell.applyInput(func(now int64) {
 		f.cell.core.ApplyUpdate(&agentpb.ScheduleUpdate{
 			Full: true,
 			Tasks: []*ledgerpb.Task{{

@@ -22,11 +22,11 @@ import (
 )
 
 const (
-	// silenceTimeout ends a session whose leader has missed several heartbeats.
-	silenceTimeout = 3 * agentpb.HeartbeatInterval
-	// After heartbeatSilence milliseconds without a request, the next response is answered
+	// leaderTimeout ends a session whose leader has missed several heartbeats.
+	leaderTimeout = 3 * agentpb.HeartbeatInterval
+	// After heartbeatReplyInterval milliseconds without a request, the next response is answered
 	// with an empty one. A heartbeat on a timer of its own would double an idle agent's wake-ups.
-	heartbeatSilence = 300
+	heartbeatReplyInterval = 300
 	// connectTimeout bounds the wait for a server's first response.
 	connectTimeout = 2 * time.Second
 	// transportTimeout replaces gRPC's limits on a handshake and on unacknowledged data
@@ -42,7 +42,7 @@ const (
 	duplicateRetryDelay = 500 * time.Millisecond
 )
 
-var errServerSilent = errors.New("the server is silent")
+var errLeaderTimeout = errors.New("the server is silent")
 
 // session keeps a stream open to the leader of one shard, for all of the process's cells in that shard.
 type session struct {
@@ -55,7 +55,7 @@ type session struct {
 	reconnector *reconnector
 	// isConnected is true once a leader has answered on the current stream.
 	isConnected bool
-	queued      signal
+	queued      wait.Signal
 	// sentAt is the time of the last request.
 	sentAt atomic.Int64
 
@@ -67,7 +67,7 @@ type session struct {
 
 // dialServer returns a connection that is established on first use.
 func (a *agent) dialServer(address string) (*grpc.ClientConn, error) {
-	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Injector.DialContext,
+	return enroll.DialServer(address, a.Credentials, pki.ExpectRole(pki.RoleServer), a.Dial,
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: transportTimeout}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: transportTimeout, Timeout: transportTimeout}))
 }
@@ -105,11 +105,11 @@ func (a *agent) startSessions() {
 		index, _ := slices.BinarySearch(platforms, c.platform)
 		s := sessionsByShard[shards[index]]
 		if s == nil || a.HasSessionPerCell {
-			s = &session{agent: a, shard: shards[index], queued: newSignal()}
+			s = &session{agent: a, shard: shards[index], queued: wait.NewSignal()}
 			sessions, sessionsByShard[s.shard] = append(sessions, s), s
 		}
 		s.cells = append(s.cells, c)
-		c.update(func(int64) { c.session = s })
+		c.applyInput(func(int64) { c.session = s })
 	}
 	for _, s := range sessions {
 		s.reconnector = newReconnector(a.chooseServer, len(s.cells))
@@ -145,11 +145,11 @@ func (s *session) run() {
 	for {
 		address := s.reconnector.address
 		redirect, err := s.runStream(address)
-		result := attemptResult{wasConnected: s.isConnected, redirect: redirect, hasTimedOut: errors.Is(err, errServerSilent)}
+		result := attemptResult{wasConnected: s.isConnected, redirect: redirect, hasTimedOut: errors.Is(err, errLeaderTimeout)}
 		if s.isConnected {
 			s.isConnected, s.reconnector.failureCount = false, 0
 			for _, c := range s.cells {
-				c.update(c.core.EndSession)
+				c.applyInput(c.core.EndSession)
 			}
 		}
 		if err != nil {
@@ -174,7 +174,7 @@ func (s *session) runStream(address string) (redirect string, err error) {
 	ctx, cancel := context.WithCancelCause(s.agent.ctx)
 	defer cancel(nil)
 	extension := s.reconnector.drawTimeoutExtension()
-	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errServerSilent) })
+	watchdog := time.AfterFunc(connectTimeout+extension+s.reconnector.getTimeoutGrowth(), func() { cancel(errLeaderTimeout) })
 	defer watchdog.Stop()
 	stream, err := agentpb.NewAgentServiceClient(connection).OpenSession(ctx, grpc.MaxCallRecvMsgSize(agentpb.MaxMessageBytes))
 	if err != nil {
@@ -209,10 +209,10 @@ func (s *session) runStream(address string) (redirect string, err error) {
 		if response.Redirect != nil {
 			return response.Redirect.Address, nil
 		}
-		if s.agent.getTime()-s.sentAt.Load() >= heartbeatSilence {
-			s.queued.notify()
+		if s.agent.getTime()-s.sentAt.Load() >= heartbeatReplyInterval {
+			s.queued.Notify()
 		}
-		watchdog.Reset(silenceTimeout + extension + s.reconnector.getTimeoutGrowth())
+		watchdog.Reset(leaderTimeout + extension + s.reconnector.getTimeoutGrowth())
 	}
 }
 
@@ -250,16 +250,17 @@ func (s *session) takeRequest() *agentpb.SessionRequest {
 
 // takeBatch removes the items of one message from queue, and notifies remaining if
 // any are left. getSize is nil for items that are always small.
-func takeBatch[Item any](queue *[]Item, getSize func(Item) int, remaining signal) []Item {
+func takeBatch[Item any](queue *[]Item, getSize func(Item) int, remaining wait.Signal) []Item {
 	batch, length := *queue, 0
 	for byteCount := 0; length < min(len(batch), maxBatchLength) && byteCount < maxBatchBytes; length++ {
 		if getSize != nil {
 			byteCount += getSize(batch[length])
 		}
 	}
-	if *queue = nil; length < len(batch) {
+	*queue = nil
+	if length < len(batch) {
 		*queue = batch[length:]
-		remaining.notify()
+		remaining.Notify()
 	}
 	return batch[:length]
 }
@@ -269,19 +270,19 @@ func (s *session) queueReport(number uint64, report *ledgerpb.Report) {
 	s.mutex.Lock()
 	s.reports = append(s.reports, numbered)
 	s.mutex.Unlock()
-	s.queued.notify()
+	s.queued.Notify()
 }
 
 func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionResponse, joiner *agentpb.UpdateJoiner) {
 	a := s.agent
 	if s.clock.addSample(a.getTime(), response.LedgerTime) {
 		for _, c := range s.cells {
-			c.update(func(int64) {})
+			c.applyInput(func(int64) {})
 		}
 	}
 	for _, update := range response.Updates {
 		if c := a.cellsByName[update.Cell]; joiner.Join(update) && c != nil {
-			c.update(func(int64) { c.core.ApplyUpdate(update) })
+			c.applyInput(func(int64) { c.core.ApplyUpdate(update) })
 			if update.Full {
 				a.sensor.setDisplaced(c, false)
 			}
@@ -301,9 +302,10 @@ func (s *session) applyResponse(ctx context.Context, response *agentpb.SessionRe
 }
 
 func (s *session) applyRefusal(ctx context.Context, c *cell, refusal *agentpb.RegistrationRefusal) {
-	a, delay, isNew := s.agent, registrationRetryDelay, true
+	a := s.agent
+	delay, isNew := registrationRetryDelay, true
 	if refusal.IsDuplicate {
-		c.update(func(int64) { c.core.Relinquish() })
+		c.applyInput(func(int64) { c.core.Relinquish() })
 		delay, isNew = duplicateRetryDelay, a.sensor.setDisplaced(c, true)
 	}
 	if isNew {
@@ -322,7 +324,7 @@ func (c *cell) applyResult(result *agentpb.ReportResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if now := c.readClock(); apply(now, result.Number) {
-		c.advance(now)
+		c.advanceCore(now)
 	}
 }
 
@@ -333,7 +335,7 @@ func (s *session) registerLater(ctx context.Context, c *cell, delay time.Duratio
 	defer s.mutex.Unlock()
 	if ctx.Err() == nil {
 		s.unregistered = append(s.unregistered, c)
-		s.queued.notify()
+		s.queued.Notify()
 	}
 }
 

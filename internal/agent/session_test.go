@@ -3,6 +3,8 @@ package agent
 import (
 	"slices"
 	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 func TestBatchesAreBoundedByLengthAndByBytes(t *testing.T) {
@@ -10,7 +12,7 @@ func TestBatchesAreBoundedByLengthAndByBytes(t *testing.T) {
 		queue := slices.Repeat([]int{size}, maxBatchLength+1)
 		var lengths []int
 		for len(queue) > 0 {
-			lengths = append(lengths, len(takeBatch(&queue, func(item int) int { return item }, newSignal())))
+			lengths = append(lengths, len(takeBatch(&queue, func(item int) int { return item }, wait.NewSignal())))
 		}
 		if !slices.Equal(lengths, expected) {
 			t.Errorf("items of %d bytes: batch lengths = %v, expected %v", size, lengths, expected)

@@ -4,6 +4,8 @@ import (
 	"container/heap"
 	"sync"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -24,7 +26,7 @@ func delayNextBatch(itemCount int, maxDelay time.Duration) {
 
 // timerQueue advances each cell at its wake time, on one goroutine for the process.
 type timerQueue struct {
-	changed signal
+	changed wait.Signal
 	mutex   sync.Mutex
 	// cells is a heap by cell.timerAt. cell.timerIndex is the position in it, or -1.
 	cells []*cell
@@ -64,7 +66,7 @@ func (q *timerQueue) schedule(c *cell, wakeAt int64) {
 		return
 	}
 	if c.timerIndex == 0 {
-		q.changed.notify()
+		q.changed.Notify()
 	}
 }
 
@@ -88,7 +90,7 @@ func (a *agent) runTimers() {
 	for a.ctx.Err() == nil {
 		due, delay := a.timers.takeDue(a.getTime())
 		for _, c := range due {
-			c.update(func(int64) {})
+			c.applyInput(func(int64) {})
 		}
 		if len(due) > 0 {
 			delayNextBatch(len(due), maxBatchDelay)

@@ -13,7 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
-	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
 
 const (
@@ -33,9 +32,8 @@ func newConnectionPool(cellCount int) *checkpoint.ConnectionPool {
 
 func (a *agent) acceptTransfers() {
 	defer context.AfterFunc(a.ctx, func() { a.Listener.Close() })()
-	listener := a.Injector.WrapListener(a.Listener)
 	for failureCount := 0; a.ctx.Err() == nil; {
-		raw, err := listener.Accept()
+		raw, err := a.Listener.Accept()
 		if err != nil {
 			failureCount++
 			wait.Sleep(a.ctx, computeRetryDelay(failureCount))
@@ -62,12 +60,12 @@ func (a *agent) serveTransfer(raw net.Conn) error {
 		connection.Close()
 		return fmt.Errorf("this process does not serve cell %q", route.TargetCell)
 	}
-	return c.transport.Accept(a.ctx, route.SourceCell, meteredConnection{a.Injector.WrapTransfer(connection), c})
+	return c.transport.Accept(a.ctx, route.SourceCell, meteredConnection{a.WrapTransfer(connection), c})
 }
 
 // endTransfer follows each transfer that authorizeTransfer has allowed.
 func (c *cell) endTransfer(access checkpoint.Access, err error) {
-	c.update(func(int64) {
+	c.applyInput(func(int64) {
 		switch id := uint64(access.Object); {
 		case access.Write:
 			c.core.EndPush(id)
@@ -87,26 +85,27 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 	id, peerCell := uint64(access.Object), access.Peer
 	ctx, cancel := context.WithTimeout(ctx, scheduleTimeout)
 	defer cancel()
-	var grant uint64
+	var replicaToken uint64
 	var byteCount int64
 	var lacksLease bool
 	err := c.waitUntil(ctx, func() bool {
 		byteCount = c.core.GetDataBytes(id)
-		if lacksLease = access.Write && !c.hasLease; lacksLease {
-			return false
-		} else if access.Write {
-			grant = c.core.BeginPush(id, peerCell)
-			return grant != 0
+		if !access.Write {
+			return c.core.MayRead(id, peerCell)
 		}
-		return c.core.MayRead(id, peerCell)
+		lacksLease = !c.hasLease
+		if c.hasLease {
+			replicaToken = c.core.BeginPush(id, peerCell)
+		}
+		return replicaToken != 0
 	})
 	if lacksLease {
 		return checkpoint.Permit{}, fmt.Errorf("cell %s has no current reading, and so no heat to receive with", c.name)
 	} else if err != nil {
 		return checkpoint.Permit{}, fmt.Errorf("the schedule of cell %s does not share object %d with %q", c.name, id, peerCell)
 	}
-	endWork := c.agent.threads.beginWork(byteCount)
-	return checkpoint.Permit{Grant: grant, OnEnded: func(err error) {
+	endWork := c.agent.BeginWork(byteCount)
+	return checkpoint.Permit{Grant: replicaToken, OnEnded: func(err error) {
 		c.endTransfer(access, err)
 		endWork()
 	}}, nil
@@ -116,7 +115,7 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 // of a pre-copy until it has restored it, or the restore would fall in the pause.
 func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
-	c.update(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
+	c.applyInput(func(int64) { c.core.RecordReceived(uint64(snapshot.Object), describeSnapshot(snapshot)) })
 	if _, hasLabel := readLabel(snapshot); !hasLabel && !snapshot.IsPart() {
 		_ = c.waitUntil(c.agent.ctx, func() bool { return !c.core.IsPreparing(uint64(snapshot.Object)) }) // It fails only at shutdown.
 	}
@@ -132,12 +131,12 @@ func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, 
 			return nil, err
 		}
 	}
-	raw, err := c.agent.Injector.DialContext(ctx, "tcp", address)
+	raw, err := c.agent.Dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	if proxyAddress != "" {
-		if err := backplane.Handshake(ctx, raw, proxyKey, c.name, target.Name); err != nil {
+		if err := peer.RequestRelay(ctx, raw, proxyKey, c.name, target.Name); err != nil {
 			raw.Close()
 			return nil, err
 		}
@@ -146,5 +145,5 @@ func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return c.agent.Injector.WrapTransfer(connection), nil
+	return c.agent.WrapTransfer(connection), nil
 }

@@ -54,9 +54,9 @@ type workspace struct {
 	resumeWork  int64
 
 	// Guarded by the cell's mutex.
-	epoch          uint64
-	answeredTicket uint64
-	isRemoved      bool
+	epoch                 uint64
+	acknowledgedRequestID uint64
+	isRemoved             bool
 }
 
 // getWorkspace returns the task's workspace, which it creates if necessary.
@@ -99,10 +99,10 @@ func (c *cell) removeWorkspaces() (err error) {
 	return err
 }
 
-// prepare does ahead of a move what would otherwise lengthen its pause.
-func (w *workspace) prepare(ctx context.Context, operation *core.Operation) error {
+// prepareArrival does ahead of a move what would otherwise lengthen its pause.
+func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operation) error {
 	w.arrival = operation.Task
-	err := w.cell.agent.Injector.CheckWrite()
+	err := w.cell.agent.Disk.CheckWrite()
 	for _, restorer := range w.restorers {
 		if err == nil {
 			err = restorer.Prepare(ctx, getVersion(operation.Content))
@@ -148,13 +148,15 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	}
 	var jobDriver driver.Driver = synthetic.Driver{}
 	if task.Spec.Exec != nil {
-		if jobDriver = c.agent.ExecDriver; jobDriver == nil {
+		jobDriver = c.agent.ExecDriver
+		if jobDriver == nil {
 			return nil, fmt.Errorf("%w: cell %s cannot run exec jobs: %s", driver.ErrJobFailed, c.name, c.agent.ExecUnavailable)
 		}
 	}
-	c.update(func(int64) { w.epoch = task.Epoch })
+	c.applyInput(func(int64) { w.epoch = task.Epoch })
 	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
-	if w.instance, err = jobDriver.Start(ctx, w.job); driver.IsExhaustion(err) {
+	w.instance, err = jobDriver.Start(ctx, w.job)
+	if driver.IsExhaustion(err) {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
@@ -164,7 +166,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 }
 
 func (w *workspace) restoreDirectories(ctx context.Context, acknowledged *ledgerpb.Checkpoint) (restored *ledgerpb.Content, err error) {
-	if err := w.cell.agent.Injector.CheckWrite(); err != nil {
+	if err := w.cell.agent.Disk.CheckWrite(); err != nil {
 		return nil, err
 	}
 	if content := acknowledged.GetContent(); ledger.HasData(content) {
@@ -191,9 +193,10 @@ func (w *workspace) restoreDirectories(ctx context.Context, acknowledged *ledger
 	return restored, errors.Join(err, os.MkdirAll(w.job.StateDirectory, 0o700), os.MkdirAll(outputDirectory, 0o700))
 }
 
-// capture stores a version of the directories. It fills in result even if it fails.
-func (w *workspace) capture(ctx context.Context, operation *core.Operation, result *core.Result) (err error) {
-	c, task, isPrecopy := w.cell, operation.Task, operation.Purpose == core.PurposePrecopy
+// captureVersion stores a version of the directories. It fills in result even if it fails.
+func (w *workspace) captureVersion(ctx context.Context, operation *core.Operation, result *core.Result) (err error) {
+	c, task := w.cell, operation.Task
+	isPrecopy := operation.Purpose == core.PurposePrecopy
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
 	}
@@ -214,7 +217,8 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 		return err
 	}
 	request, savedWork := w.planCapture(operation)
-	if request.OnRead = resume; isPrecopy {
+	request.OnRead = resume
+	if isPrecopy {
 		resume()
 	} else if request.Metadata, err = json.Marshal(snapshotLabel{
 		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: savedWork, OutputCount: operation.OutputCount + uint64(len(result.Outputs)),
@@ -228,7 +232,8 @@ func (w *workspace) capture(ctx context.Context, operation *core.Operation, resu
 		return err
 	}
 	if !isPrecopy {
-		w.resumePoint, w.resumeWork, result.UnsavedWork = snapshot.Version, savedWork, operation.WorkDone-savedWork
+		w.resumePoint, w.resumeWork = snapshot.Version, savedWork
+		result.UnsavedWork = operation.WorkDone - savedWork
 	}
 	c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_VERIFIED, snapshot)
 	result.Content = describeSnapshot(snapshot)
@@ -263,14 +268,14 @@ func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.C
 
 func (w *workspace) remove(keepsLogs bool) (err error) {
 	c := w.cell
-	c.update(func(int64) { w.isRemoved = true })
+	c.applyInput(func(int64) { w.isRemoved = true })
 	if w.instance != nil {
 		w.instance.Stop()
 	}
 	if keepsLogs {
 		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}
-	c.update(func(int64) { delete(c.workspaces, w.taskID) })
+	c.applyInput(func(int64) { delete(c.workspaces, w.taskID) })
 	return errors.Join(err, checkpoint.RemoveTree(w.directory))
 }
 
@@ -287,12 +292,12 @@ func (w *workspace) RequestCheckpoint(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.agent.ctx, cancel)()
-	var ticket uint64
-	c.update(func(int64) { ticket = c.core.RequestCheckpoint(w.taskID, w.job.Task.Epoch) })
+	var requestID uint64
+	c.applyInput(func(int64) { requestID = c.core.RequestCheckpoint(w.taskID, w.job.Task.Epoch) })
 	isAnswered := false
 	err := c.waitUntil(ctx, func() bool {
-		isAnswered = ticket != 0 && w.answeredTicket >= ticket
-		return isAnswered || ticket == 0 || w.isRemoved
+		isAnswered = requestID != 0 && w.acknowledgedRequestID >= requestID
+		return isAnswered || requestID == 0 || w.isRemoved
 	})
 	if err == nil && !isAnswered {
 		return errInstanceStopped
@@ -306,5 +311,5 @@ func (w *workspace) GetLeaseExpiry() time.Time { return w.cell.agent.lease.getEx
 // NotifyExit implements driver.Host.
 func (w *workspace) NotifyExit(exit driver.Exit) {
 	c := w.cell
-	c.update(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit) })
+	c.applyInput(func(now int64) { c.core.NotifyExit(now, w.taskID, w.job.Task.Epoch, exit) })
 }

@@ -267,7 +267,8 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 		}
 		clear(block[readCount:])
 		err = t.storeBlock(part, block, offset)
-		if offset += int64(len(block)); err == nil && part.file.isSparse && offset < end {
+		offset += int64(len(block))
+		if err == nil && part.file.isSparse && offset < end {
 			offset, err = findData(file, offset)
 		}
 	}

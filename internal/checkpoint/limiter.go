@@ -18,28 +18,28 @@ type Priority int64
 
 // rank orders a limiter's waiters by priority, then by their transfer's start.
 type rank struct {
-	priority Priority
-	ticket   uint64
+	priority         Priority
+	transferSequence uint64
 }
 
 // Limiter is a token bucket that serves its waiters in strict order. Transfers
-// are therefore queued instead of sharing the rate, and the most valuable one
+// are therefore queued instead of sharing the rate, and the first in rank
 // finishes as early as possible; a later one gets whatever the earlier ones
 // cannot use. A nil Limiter is unlimited. An idle one has no timer or goroutine.
 type Limiter struct {
 	mutex          sync.Mutex
 	bytesPerSecond float64
 	maxPriority    Priority
-	tokens         float64 // negative after a grant that has not been paid for
+	tokens         float64 // negative after an admission that exceeded the balance
 	refilledAt     time.Time
 	waiters        []*waiter // in arrival order
 	timer          *time.Timer
 }
 
 type waiter struct {
-	rank    rank
-	bytes   int
-	granted chan struct{}
+	rank     rank
+	bytes    int
+	admitted chan struct{}
 }
 
 // NewLimiter returns a limiter with the given rate. See [Limiter.SetRate].
@@ -52,9 +52,9 @@ func NewLimiter(bytesPerSecond float64) *Limiter {
 func (l *Limiter) SetRate(bytesPerSecond float64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.refill()
+	l.refillTokens()
 	l.bytesPerSecond = bytesPerSecond
-	l.dispatch()
+	l.admitWaiters()
 }
 
 // SetMaxPriority blocks every transfer with a higher priority value, without
@@ -63,7 +63,7 @@ func (l *Limiter) SetMaxPriority(maxPriority Priority) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.maxPriority = maxPriority
-	l.dispatch()
+	l.admitWaiters()
 }
 
 func (l *Limiter) getRate() float64 {
@@ -85,13 +85,13 @@ func (l *Limiter) waitWithRank(ctx context.Context, r rank, byteCount int) error
 	if l == nil {
 		return nil
 	}
-	w := &waiter{rank: r, bytes: byteCount, granted: make(chan struct{})}
+	w := &waiter{rank: r, bytes: byteCount, admitted: make(chan struct{})}
 	l.mutex.Lock()
 	l.waiters = append(l.waiters, w)
-	l.dispatch()
+	l.admitWaiters()
 	l.mutex.Unlock()
 	select {
-	case <-w.granted:
+	case <-w.admitted:
 		return nil
 	case <-ctx.Done():
 		l.mutex.Lock()
@@ -105,7 +105,7 @@ func (l *Limiter) removeWaiter(w *waiter) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
 }
 
-func (l *Limiter) refill() {
+func (l *Limiter) refillTokens() {
 	now := time.Now()
 	if math.IsInf(l.bytesPerSecond, 1) {
 		l.tokens = 0
@@ -116,30 +116,31 @@ func (l *Limiter) refill() {
 	l.refilledAt = now
 }
 
-// dispatch grants to the best waiters while the bucket is not in debt, and sets
-// a timer for the end of the debt.
-func (l *Limiter) dispatch() {
+// admitWaiters admits waiters in order of rank while tokens is not negative, and sets
+// a timer for when it returns to zero.
+func (l *Limiter) admitWaiters() {
 	if l.timer != nil {
 		l.timer.Stop()
 	}
 	for len(l.waiters) > 0 && l.bytesPerSecond > 0 {
-		if l.refill(); l.tokens < 0 {
+		l.refillTokens()
+		if l.tokens < 0 {
 			seconds := min(-l.tokens/l.bytesPerSecond, time.Hour.Seconds())
 			l.timer = time.AfterFunc(time.Duration(seconds*float64(time.Second))+1, func() {
 				l.mutex.Lock()
 				defer l.mutex.Unlock()
-				l.dispatch()
+				l.admitWaiters()
 			})
 			return
 		}
 		best := slices.MinFunc(l.waiters, func(a, b *waiter) int {
-			return cmp.Or(cmp.Compare(a.rank.priority, b.rank.priority), cmp.Compare(a.rank.ticket, b.rank.ticket))
+			return cmp.Or(cmp.Compare(a.rank.priority, b.rank.priority), cmp.Compare(a.rank.transferSequence, b.rank.transferSequence))
 		})
 		if best.rank.priority > l.maxPriority {
 			return
 		}
 		l.removeWaiter(best)
 		l.tokens -= float64(best.bytes)
-		close(best.granted)
+		close(best.admitted)
 	}
 }

@@ -81,8 +81,10 @@ func (d *manifestDecoder) addEntry(message *pb.Entry) error {
 func (d *manifestDecoder) decodePathFields(e *entry, message *pb.Entry) error {
 	path := string(message.Path)
 	separatorIndex := strings.LastIndexByte(path, '/')
-	if e.name = path[separatorIndex+1:]; separatorIndex >= 0 {
-		if e.parent = d.entriesByPath[path[:separatorIndex]]; e.parent == nil {
+	e.name = path[separatorIndex+1:]
+	if separatorIndex >= 0 {
+		e.parent = d.entriesByPath[path[:separatorIndex]]
+		if e.parent == nil {
 			return errors.New("parent is not an earlier entry")
 		}
 	}
@@ -101,7 +103,8 @@ func (d *manifestDecoder) decodeCompactFields(e *entry, message *pb.Entry) error
 	if int(max(message.ParentNumber, message.OriginalNumber)) > len(d.entries) {
 		return errors.New("parent or hard link target is not an earlier entry")
 	}
-	if e.name = string(message.Path); message.ParentNumber > 0 {
+	e.name = string(message.Path)
+	if message.ParentNumber > 0 {
 		e.parent = d.entries[message.ParentNumber-1]
 	}
 	if message.OriginalNumber > 0 {

@@ -26,7 +26,8 @@ func (m *manifest) chooseFormat() uint32 {
 	for _, e := range m.entries {
 		overheadBytes += int64(e.pathBytes-len(e.name)) + (divideRoundingUp(e.size, m.chunkSize)-int64(len(e.extents)))*digestSize
 		if e.kind == kindHardLink {
-			if overheadBytes += int64(e.original.pathBytes); e.original.kind != kindFile {
+			overheadBytes += int64(e.original.pathBytes)
+			if e.original.kind != kindFile {
 				return compactFormat
 			}
 		}
@@ -51,7 +52,8 @@ func (m *manifest) encode() (err error) {
 	for index, e := range m.entries {
 		message.Entries[index] = &pb.Entry{Kind: e.kind, Mode: e.mode, ModifiedUnixNanos: e.modifiedNanos, Size: e.size, Target: []byte(e.target)}
 	}
-	if m.format = m.chooseFormat(); m.format == pathFormat {
+	m.format = m.chooseFormat()
+	if m.format == pathFormat {
 		m.addPathFields(message)
 	} else {
 		m.addCompactFields(message)
@@ -83,7 +85,8 @@ func (m *manifest) addCompactFields(message *pb.Manifest) {
 	for index, e := range m.entries {
 		numbers[e] = uint32(index + 1)
 		encoded := message.Entries[index]
-		encoded.Path, encoded.ParentNumber, encoded.OriginalNumber = []byte(e.name), numbers[e.parent], numbers[e.original]
+		encoded.Path = []byte(e.name)
+		encoded.ParentNumber, encoded.OriginalNumber = numbers[e.parent], numbers[e.original]
 		var end int64
 		for _, stored := range e.extents {
 			encoded.ChunkDigests = append(encoded.ChunkDigests, stored.digest[:]...)

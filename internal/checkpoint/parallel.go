@@ -21,7 +21,7 @@ const (
 // small operations allocate little.
 type buffer struct{ data []byte }
 
-// bufferPool spares the garbage collector, whose heap in an agent is a few buffers large.
+// bufferPool avoids garbage collections, since an agent's heap is only a few buffers large.
 var bufferPool = sync.Pool{New: func() any { return &buffer{} }}
 
 func acquireBuffer() *buffer { return bufferPool.Get().(*buffer) }

@@ -48,7 +48,7 @@ func NewConnectionPool(capacity int) *ConnectionPool {
 	return &ConnectionPool{capacity: capacity, dialed: map[route][]*idleConnection{}}
 }
 
-// addConnection has conn closed at expiresAt, or earlier to make room, unless it is removed first.
+// addConnection has conn closed at expiresAt, or earlier if the pool is full, unless it is removed first.
 func (p *ConnectionPool) addConnection(conn net.Conn, r route, expiresAt time.Time) *idleConnection {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

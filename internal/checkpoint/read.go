@@ -96,7 +96,8 @@ func (t *storedTree) readRange(file *entry, offset int64) ([]byte, error) {
 	holeEnd := file.size
 	if index := countExtentsBefore(file.extents, offset); index < len(file.extents) {
 		next := file.extents[index]
-		if holeEnd = next.offset; next.offset <= offset {
+		holeEnd = next.offset
+		if next.offset <= offset {
 			data, err := t.object.readChunk(next.chunk, &t.scratch)
 			if err != nil {
 				return nil, err

@@ -72,7 +72,8 @@ func (r *receiver) receiveVersion(main *stream, chain []Peer) (Snapshot, []Recei
 		}
 		forwarding.Go(func() { receipts, _ = forwarder.pushChain(forwardCtx, chain) }) // receipts hold the error
 	}
-	if missing, err = r.storeInlineChunks(missing, w.addChunks); err == nil {
+	missing, err = r.storeInlineChunks(missing, w.addChunks)
+	if err == nil {
 		err = r.receiveChunks(main, missing, w)
 	}
 	if err == nil {

@@ -44,7 +44,8 @@ func newRecord(id ObjectID, version Version, metadata []byte, manifests [treeKin
 		if err := m.encode(); err != nil {
 			return nil, err
 		}
-		if bodies[kind] = m.encoded; m.format != pathFormat {
+		bodies[kind] = m.encoded
+		if m.format != pathFormat {
 			format = m.format
 		}
 		digest := computeDigest(m.encoded)

@@ -78,7 +78,8 @@ func (o *object) restoreSegment(tree *filetree.Tree, part restoredSegment, scrat
 	}
 	for err == nil && len(added) > 0 {
 		offset := added[0].offset
-		if added, err = o.readBlock(added, scratch); err == nil {
+		added, err = o.readBlock(added, scratch)
+		if err == nil {
 			err = writeBlock(file, scratch.data, offset)
 		}
 	}

@@ -93,7 +93,8 @@ func (s *scan) addEntry(found *filetree.Entry) (err error) {
 		e.kind = kindFIFO
 	case fileType == unix.S_IFLNK:
 		e.kind = kindSymlink
-		if e.target, err = readSymlink(found); filetree.IsRemoved(err) || errors.Is(err, unix.EINVAL) {
+		e.target, err = readSymlink(found)
+		if filetree.IsRemoved(err) || errors.Is(err, unix.EINVAL) {
 			return nil // no longer a symlink
 		} else if err != nil {
 			return err

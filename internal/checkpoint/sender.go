@@ -163,7 +163,8 @@ func (s *sender) serveRequests(c *stream, addStream func(token string)) ([]*pb.R
 		}
 	})
 	receipts, err := readRequests(c, requests, addStream)
-	if stopAnswering(); err != nil {
+	stopAnswering()
+	if err != nil {
 		c.close() // ends a blocked write
 	}
 	answering.Wait()

@@ -103,7 +103,7 @@ func (s *stream) sendHeartbeats() {
 }
 
 // wrapNetworkError returns the reason why the stream ended, if it has, and
-// otherwise blames the peer for err.
+// otherwise attributes err to the peer.
 func (s *stream) wrapNetworkError(err error) error {
 	if err == nil {
 		return nil

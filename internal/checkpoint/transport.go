@@ -35,7 +35,7 @@ type Access struct {
 
 // Permit allows an Access.
 type Permit struct {
-	// Grant goes into this cell's receipt for a write.
+	// Grant is the replica token for this cell's receipt of a write.
 	Grant uint64
 	// OnEnded, if set, is called with the result of the transfer.
 	OnEnded func(err error)
@@ -74,16 +74,16 @@ type TransportConfig struct {
 	OnAbandoned func(byteCount int64)
 	// Pool keeps connections for further pushes. Nil keeps none.
 	Pool *ConnectionPool
-	// StallTimeout is how long a peer may be silent. The default is 10 s.
+	// StallTimeout is how long a peer may send nothing. The default is 10 s.
 	StallTimeout time.Duration
 }
 
 // Transport sends and receives the versions of one store. It is safe for
 // concurrent use, and holds nothing between calls.
 type Transport struct {
-	config       TransportConfig
-	lastTicket   atomic.Uint64
-	awaitedBytes atomic.Int64
+	config               TransportConfig
+	lastTransferSequence atomic.Uint64
+	awaitedBytes         atomic.Int64
 	// pendingJoins maps a joinKey to the channel that awaits the stream.
 	pendingJoins sync.Map
 }
@@ -132,7 +132,7 @@ type transfer struct {
 }
 
 func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority) transfer {
-	return transfer{t, id, version, rank{priority, t.lastTicket.Add(1)}}
+	return transfer{t, id, version, rank{priority, t.lastTransferSequence.Add(1)}}
 }
 
 func (t transfer) newHello(operation pb.Operation) *pb.Hello {
@@ -216,7 +216,8 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 	for isReused := false; ; isReused = true {
 		s := newStream(ctx, conn, peerName, t.config.StallTimeout)
 		var idle *idleConnection
-		if s.isIdle = isReused; isReused {
+		s.isIdle = isReused
+		if isReused {
 			_ = conn.SetReadDeadline(time.Time{}) // If it fails, so does the read.
 			idle = t.config.Pool.addConnection(conn, route{}, expiresAt)
 		}
@@ -269,7 +270,7 @@ func (s *stream) refuse(err error) error {
 	return err
 }
 
-func (t transfer) authorize(s *stream, isWrite bool) (grant uint64, err error) {
+func (t transfer) authorize(s *stream, isWrite bool) (replicaToken uint64, err error) {
 	s.permit, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
 	if err != nil && !errors.Is(err, ErrUnauthorized) {
 		return 0, fmt.Errorf("%w: %w", ErrUnauthorized, err)
@@ -295,7 +296,7 @@ func (t transfer) acceptFetch(s *stream) error {
 }
 
 func (t transfer) acceptPush(s *stream, chain []Peer) error {
-	grant, err := t.authorize(s, true)
+	replicaToken, err := t.authorize(s, true)
 	if err != nil {
 		return s.refuse(err)
 	}
@@ -305,6 +306,6 @@ func (t transfer) acceptPush(s *stream, chain []Peer) error {
 	if err != nil {
 		return s.refuse(err)
 	}
-	own := &pb.Receipt{Grant: grant, BytesReceived: r.bytesReceived.Load()}
+	own := &pb.Receipt{Grant: replicaToken, BytesReceived: r.bytesReceived.Load()}
 	return s.writeMessage(frameOutcome, &pb.Outcome{Receipts: appendEncodedReceipts([]*pb.Receipt{own}, forwarded)})
 }

@@ -158,7 +158,7 @@ func TestNewVersionReplacesRetainedChunkThatIsCorrupt(t *testing.T) {
 func TestLimiterServesInRankOrderAtItsRate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter, startedAt := NewLimiter(0), time.Now()
-		ranks := []rank{{priority: 1, ticket: 1}, {priority: 0, ticket: 3}, {priority: 0, ticket: 2}}
+		ranks := []rank{{priority: 1, transferSequence: 1}, {priority: 0, transferSequence: 3}, {priority: 0, transferSequence: 2}}
 		elapsed := make([]time.Duration, len(ranks))
 		var transfers sync.WaitGroup
 		for index, r := range ranks {

@@ -84,7 +84,7 @@ func (t *Transport) Upload(ctx context.Context, request UploadRequest) (UploadRe
 }
 
 func (t transfer) acceptUpload(s *stream, chain []Peer) error {
-	grant, err := t.authorize(s, true)
+	replicaToken, err := t.authorize(s, true)
 	if err != nil {
 		return s.refuse(err)
 	}
@@ -106,7 +106,7 @@ func (t transfer) acceptUpload(s *stream, chain []Peer) error {
 			return s.refuse(err)
 		}
 		reply.Tree = &pb.TreeHeader{ManifestDigest: snapshot.Result.Digest[:], DataBytes: snapshot.Result.Bytes}
-		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{{Grant: grant}}, receipts)
+		reply.Receipts = appendEncodedReceipts([]*pb.Receipt{{Grant: replicaToken}}, receipts)
 	}
 	err = s.writeMessage(frameReply, reply)
 	s.finish(nil, nil)
@@ -170,7 +170,8 @@ func (t transfer) stagePart(s *stream, upload *pb.Upload, file *os.File) (int64,
 			return size, err
 		}
 		var data []byte
-		if err = s.writeFrame(frameData, binary.AppendUvarint(nil, uint64(credit))); err == nil {
+		err = s.writeFrame(frameData, binary.AppendUvarint(nil, uint64(credit)))
+		if err == nil {
 			data, err = s.expectFrame(s.ctx, frameData)
 		}
 		if err != nil {

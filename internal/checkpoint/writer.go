@@ -123,14 +123,17 @@ func (w *writer) isAdded(digest Digest) bool {
 
 // removeAdded compacts chunks and their concatenation, data, to one of each that has not been added.
 func (w *writer) removeAdded(chunks []chunk, data []byte) ([]chunk, []byte) {
-	kept, keptBytes, offset := make([]chunk, 0, len(chunks)), 0, 0
+	kept := make([]chunk, 0, len(chunks))
+	var keptBytes, offset int
 	isKept := make(map[Digest]bool, len(chunks))
 	for _, c := range chunks {
 		if !isKept[c.digest] && !w.isAdded(c.digest) {
 			if keptBytes < offset {
 				copy(data[keptBytes:], data[offset:offset+c.size])
 			}
-			kept, keptBytes, isKept[c.digest] = append(kept, c), keptBytes+c.size, true
+			kept = append(kept, c)
+			keptBytes += c.size
+			isKept[c.digest] = true
 		}
 		offset += c.size
 	}
@@ -145,7 +148,8 @@ func (w *writer) addChunks(chunks []chunk, data []byte) error {
 	}
 	p := <-w.openPacks
 	defer func() { w.openPacks <- p }()
-	if chunks, data = w.removeAdded(chunks, data); len(chunks) == 0 {
+	chunks, data = w.removeAdded(chunks, data)
+	if len(chunks) == 0 {
 		return nil
 	}
 	if err := w.object.store.Faults.CheckWrite(); err != nil {
@@ -343,7 +347,8 @@ func (s *Store) syncParents() error {
 	for err == nil && path != "/" {
 		path = filepath.Dir(path)
 		// What is read-only or not readable was not created by this user.
-		if err = s.sync.SyncDirectory(path); errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
+		err = s.sync.SyncDirectory(path)
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) {
 			err = nil
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/hardware"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -25,24 +26,24 @@ type session struct {
 	bootID          uint64
 	cellIndexByName map[string]int
 	changedCells    map[int]struct{}
-	changed         signal
+	changed         wait.Signal
 	// backplaneKey authenticates the session's cells to the proxy.
 	backplaneKey []byte
 }
 
 func (s *session) queueReading(cellIndex int) {
 	s.changedCells[cellIndex] = struct{}{}
-	s.changed.notify()
+	s.changed.Notify()
 }
 
 func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequest, umbrav1.SenseResponse]) error {
 	s := h.simulator
-	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: newSignal(), backplaneKey: []byte(rand.Text())}
+	session := &session{cellIndexByName: map[string]int{}, changedCells: map[int]struct{}{}, changed: wait.NewSignal(), backplaneKey: []byte(rand.Text())}
 	defer s.closeSession(session)
 	requests, receiveError := hardware.ReceiveRequests(stream)
-	// The jobs of a silent agent are suspended by then, so its last draw must not stay on the meters.
-	silence := time.NewTimer(hardware.ReadingValidity)
-	defer silence.Stop()
+	// The jobs of an unresponsive agent are suspended by then, so its last draw must not stay on the meters.
+	timeout := time.NewTimer(hardware.ReadingValidity)
+	defer timeout.Stop()
 	response := &umbrav1.SenseResponse{BackplaneAddress: s.config.BackplaneAddress, BackplaneKey: session.backplaneKey}
 	if s.config.HasDirectTransfers {
 		response = &umbrav1.SenseResponse{}
@@ -51,10 +52,10 @@ func (h hardwareService) Sense(stream grpc.BidiStreamingServer[umbrav1.SenseRequ
 		select {
 		case err := <-receiveError:
 			return err
-		case <-silence.C:
+		case <-timeout.C:
 			return status.Errorf(codes.DeadlineExceeded, "no request arrived for %v", hardware.ReadingValidity)
 		case request := <-requests:
-			silence.Reset(hardware.ReadingValidity)
+			timeout.Reset(hardware.ReadingValidity)
 			if err := s.applySenseRequest(stream.Context(), session, request); err != nil {
 				return err
 			}

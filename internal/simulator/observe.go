@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
@@ -29,7 +30,7 @@ type observer struct {
 	responses      []*umbrav1.ObserveResponse
 	lastEntryCount int
 	hasOverflowed  bool
-	queued         signal
+	queued         wait.Signal
 }
 
 // getResponse returns the response to which entryCount entries are to be appended.
@@ -38,7 +39,7 @@ func (o *observer) getResponse(entryCount int) *umbrav1.ObserveResponse {
 		o.responses, o.lastEntryCount = append(o.responses, &umbrav1.ObserveResponse{}), 0
 	}
 	o.lastEntryCount += entryCount
-	o.queued.notify()
+	o.queued.Notify()
 	return o.responses[len(o.responses)-1]
 }
 
@@ -91,7 +92,7 @@ func (s *Simulator) broadcast(add func(*observer)) {
 func (s *Simulator) addObserver(request *umbrav1.ObserveRequest) *observer {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	added, now := &observer{request: request, lastStates: map[*cell]sampledState{}, queued: newSignal()}, time.Now()
+	added, now := &observer{request: request, lastStates: map[*cell]sampledState{}, queued: wait.NewSignal()}, time.Now()
 	for cellIndex := range s.cells {
 		s.addSample(added, &s.cells[cellIndex], now)
 	}

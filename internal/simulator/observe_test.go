@@ -6,10 +6,11 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 func newTestObserver(request *umbrav1.ObserveRequest) *observer {
-	return &observer{request: request, lastStates: map[*cell]sampledState{}, queued: newSignal()}
+	return &observer{request: request, lastStates: map[*cell]sampledState{}, queued: wait.NewSignal()}
 }
 
 func TestThinnedStreamKeepsEveryExcessAndItsEnd(t *testing.T) {

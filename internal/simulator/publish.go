@@ -38,7 +38,7 @@ func (s *Simulator) queuePublication(cellIndex int, changeTime time.Time) {
 	cell := &s.cells[cellIndex]
 	if cell.changeTime.IsZero() {
 		s.publishQueue = append(s.publishQueue, cellIndex)
-		s.cellsQueued.notify()
+		s.cellsQueued.Notify()
 	}
 	if cell.changeTime.IsZero() || changeTime.Before(cell.changeTime) {
 		cell.changeTime = changeTime
@@ -98,8 +98,9 @@ func (s *Simulator) takePublication() publication {
 		request:     &umbrav1.PublishTelemetryRequest{Incarnation: s.incarnation, Sequence: s.sequence, ValidUntil: timestamppb.New(now.Add(s.config.Validity))},
 		cellIndexes: s.publishQueue[:cellCount],
 	}
-	if s.publishQueue = s.publishQueue[cellCount:]; len(s.publishQueue) > 0 {
-		s.cellsQueued.notify()
+	s.publishQueue = s.publishQueue[cellCount:]
+	if len(s.publishQueue) > 0 {
+		s.cellsQueued.Notify()
 	}
 	var forecast []scenario.Step
 	for i, cellIndex := range taken.cellIndexes {
@@ -123,7 +124,8 @@ func delayRises(forecast []scenario.Step) []scenario.Step {
 		if lower != previous {
 			delayed = append(delayed, scenario.Step{Start: step.Start, Limits: lower})
 		}
-		if step.Start += riseDelay; lower != step.Limits && (i+2 == len(forecast) || step.Start < forecast[i+2].Start) {
+		step.Start += riseDelay
+		if lower != step.Limits && (i+2 == len(forecast) || step.Start < forecast[i+2].Start) {
 			delayed = append(delayed, step)
 		}
 	}

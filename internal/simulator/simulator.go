@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
@@ -60,8 +61,8 @@ type Simulator struct {
 	// journalMutex orders the injected changes in the journal as in the model. It precedes mutex.
 	journalMutex sync.Mutex
 	journal      *journal
-	modelChanged signal
-	cellsQueued  signal
+	modelChanged wait.Signal
+	cellsQueued  wait.Signal
 
 	mutex     sync.Mutex
 	startTime time.Time
@@ -105,18 +106,6 @@ type cell struct {
 	lastEventBootID, lastEventNumber uint64
 }
 
-// signal wakes one goroutine, and coalesces the wake-ups that it has not seen yet.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // New returns a simulator that resumes from config.DataDirectory.
 func New(config Config) (*Simulator, error) {
 	config.Validity = cmp.Or(config.Validity, DefaultValidity)
@@ -125,7 +114,7 @@ func New(config Config) (*Simulator, error) {
 		return nil, err
 	}
 	s := &Simulator{
-		config: config, modelChanged: newSignal(), cellsQueued: newSignal(), observers: map[*observer]struct{}{},
+		config: config, modelChanged: wait.NewSignal(), cellsQueued: wait.NewSignal(), observers: map[*observer]struct{}{},
 		cells: make([]cell, config.Fleet.CountCells()), platforms: make([]platform, config.Fleet.Platforms),
 		transfers: newTransferMeter(),
 	}
@@ -219,7 +208,7 @@ func (s *Simulator) resetModels(model *scenario.LimitModel, startTime time.Time)
 func (s *Simulator) invalidateForecast(cellIndex int) {
 	s.cells[cellIndex].forecastTime = -scenario.Never
 	s.platforms[cellIndex/s.config.Fleet.CellsPerPlatform].wakeTime = -scenario.Never
-	s.modelChanged.notify()
+	s.modelChanged.Notify()
 }
 
 // advance brings every platform that is due up to now, and returns when the next one is due.
@@ -251,7 +240,8 @@ func (s *Simulator) catchUpCell(cellIndex int, now time.Time) *cell {
 }
 
 func (s *Simulator) advancePlatform(platformIndex int, now time.Time) {
-	platform, elapsed, cellCount := &s.platforms[platformIndex], now.Sub(s.startTime), s.config.Fleet.CellsPerPlatform
+	platform := &s.platforms[platformIndex]
+	elapsed, cellCount := now.Sub(s.startTime), s.config.Fleet.CellsPerPlatform
 	isRefreshDue := platform.refreshTime <= elapsed
 	if isRefreshDue {
 		platform.refreshTime = elapsed + s.config.Validity/3

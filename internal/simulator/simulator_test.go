@@ -20,9 +20,9 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
-	"github.com/kobalt-orbital/umbra/internal/simulator/backplane"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -252,7 +252,7 @@ func TestMeterAddsDrawSafetyShareAndTransferHeat(t *testing.T) {
 
 	sender, err := net.Dial("tcp", first.BackplaneAddress)
 	require.NoError(t, err)
-	require.NoError(t, backplane.Handshake(rig.ctx, sender, source.BackplaneKey, "p0-c0", "p1-c0"))
+	require.NoError(t, peer.RequestRelay(rig.ctx, sender, source.BackplaneKey, "p0-c0", "p1-c0"))
 	go func() {
 		defer sender.Close()
 		_, _ = sender.Write(make([]byte, 300_000))

@@ -4,8 +4,8 @@ package agentpb
 import "time"
 
 const (
-	// HeartbeatInterval is the longest time that the leader stays silent in a session. The agent
-	// answers when it has been silent too, and so is never silent for twice as long.
+	// HeartbeatInterval is the longest time that the leader sends nothing in a session. The agent
+	// answers when it has been idle too, and so is never idle for twice as long.
 	HeartbeatInterval = 500 * time.Millisecond
 	// MaxMessageBytes bounds one message of a session, in each direction.
 	MaxMessageBytes = 64 << 20

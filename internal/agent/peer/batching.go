@@ -39,13 +39,15 @@ func (c *batchingConn) Read(data []byte) (byteCount int, err error) {
 	}
 	if c.inputBuffer == nil {
 		c.inputBuffer = batchBuffers.Get().(*[batchBytes]byte)
-		if byteCount, err = c.Conn.Read(c.inputBuffer[:]); byteCount > 0 {
+		byteCount, err = c.Conn.Read(c.inputBuffer[:])
+		if byteCount > 0 {
 			err = nil // The next read repeats it.
 		}
 		c.unread, c.isBulk = c.inputBuffer[:byteCount], byteCount > maxRecordBytes
 	}
 	byteCount = copy(data, c.unread)
-	if c.unread = c.unread[byteCount:]; len(c.unread) == 0 {
+	c.unread = c.unread[byteCount:]
+	if len(c.unread) == 0 {
 		batchBuffers.Put(c.inputBuffer)
 		c.inputBuffer, c.unread = nil, nil
 	}
@@ -58,7 +60,8 @@ func (c *batchingConn) Write(data []byte) (int, error) {
 	if c.unwritten == nil {
 		return c.Conn.Write(data)
 	}
-	if c.unwritten = append(c.unwritten, data...); len(c.unwritten) <= batchBytes-maxRecordBytes {
+	c.unwritten = append(c.unwritten, data...)
+	if len(c.unwritten) <= batchBytes-maxRecordBytes {
 		return len(data), nil
 	}
 	return len(data), c.flushLocked()

@@ -1,3 +1,5 @@
+// Package backplane simulates the platforms' backplanes with a TCP proxy that caps and meters
+// the transfers between cells. It is the server of [peer.RequestRelay].
 package backplane
 
 import (
@@ -16,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
@@ -84,7 +87,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if !p.relays.waitForRoom(ctx) {
+		if !p.relays.waitForCapacity(ctx) {
 			connection.Close()
 			return
 		}
@@ -99,7 +102,7 @@ func (p *Proxy) Serve(ctx context.Context, listener net.Listener) {
 func (p *Proxy) serveConnection(ctx context.Context, client *net.TCPConn, r *relay) {
 	context.AfterFunc(ctx, func() { client.Close() })
 
-	timeout := time.AfterFunc(handshakeTimeout, r.cancel)
+	timeout := time.AfterFunc(peer.BackplaneTimeout, r.cancel)
 	source, target, server, err := p.connectTarget(ctx, client)
 	timeout.Stop()
 	if err != nil {
@@ -128,18 +131,18 @@ func (p *Proxy) connectTarget(ctx context.Context, client net.Conn) (source, tar
 	if _, err := fmt.Fprintln(client, challenge); err != nil {
 		return source, target, nil, err
 	}
-	line, err := readLine(client)
+	line, err := peer.ReadBackplaneLine(client)
 	if err != nil {
 		return source, target, nil, err
 	}
 	words := strings.Fields(line)
-	if len(words) != 4 || words[0] != protocolName {
-		return source, target, nil, fmt.Errorf("expected the line %q", protocolName+" SOURCE TARGET PROOF")
+	if len(words) != 4 || words[0] != peer.BackplaneProtocol {
+		return source, target, nil, fmt.Errorf("expected the line %q", peer.BackplaneProtocol+" SOURCE TARGET PROOF")
 	}
 	if source, err = p.fleet.ResolveCell(words[1]); err != nil {
 		return source, target, nil, err
 	}
-	if len(source.Key) == 0 || !hmac.Equal([]byte(words[3]), []byte(computeProof(source.Key, challenge, words[1], words[2]))) {
+	if len(source.Key) == 0 || !hmac.Equal([]byte(words[3]), []byte(peer.ComputeBackplaneProof(source.Key, challenge, words[1], words[2]))) {
 		return source, target, nil, fmt.Errorf("the caller does not have the key of cell %s", words[1])
 	}
 	if target, err = p.fleet.ResolveCell(words[2]); err != nil {
@@ -162,7 +165,8 @@ func (p *Proxy) copyBytes(ctx context.Context, r *relay, reader, writer *net.TCP
 			break
 		}
 		r.recordActivity()
-		if err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount); err == nil {
+		err = p.waitForBandwidth(ctx, source.PlatformIndex, target.PlatformIndex, byteCount)
+		if err == nil {
 			err = p.deliverSlice(ctx, writer, source, target, (*buffer)[:byteCount])
 		}
 		p.buffers.Put(buffer)
@@ -176,7 +180,8 @@ func (p *Proxy) deliverSlice(ctx context.Context, writer io.Writer, source, targ
 		// Metering precedes the write, so that a byte's heat never starts after the target has read it.
 		if acceptedCount := p.fleet.AcceptBytes(source.CellIndex, target.CellIndex, len(data)); acceptedCount > 0 {
 			_, err := writer.Write(data[:acceptedCount])
-			if data = data[acceptedCount:]; err != nil || len(data) == 0 {
+			data = data[acceptedCount:]
+			if err != nil || len(data) == 0 {
 				return err
 			}
 		}
@@ -190,7 +195,8 @@ func (p *Proxy) deliverSlice(ctx context.Context, writer io.Writer, source, targ
 func (p *Proxy) readSlice(socket syscall.RawConn) (buffer *[]byte, byteCount int, err error) {
 	waitErr := socket.Read(func(descriptor uintptr) (isDone bool) {
 		buffer = p.buffers.Get().(*[]byte)
-		if byteCount, err = syscall.Read(int(descriptor), *buffer); byteCount <= 0 {
+		byteCount, err = syscall.Read(int(descriptor), *buffer)
+		if byteCount <= 0 {
 			p.buffers.Put(buffer)
 		}
 		return !errors.Is(err, syscall.EAGAIN)

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"go.uber.org/goleak"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -82,7 +84,7 @@ func (f *testFleet) dialCell(t testing.TB, key, source, target string) (net.Conn
 		return nil, err
 	}
 	t.Cleanup(func() { connection.Close() })
-	return connection, Handshake(t.Context(), connection, []byte(key), source, target)
+	return connection, peer.RequestRelay(t.Context(), connection, []byte(key), source, target)
 }
 
 // exchange sends payload, ends that direction, and returns what the target sends.
@@ -217,13 +219,13 @@ func TestProxyRefusesSourceWithoutItsKey(t *testing.T) {
 	}
 }
 
-func TestHandshakeEndsWithItsContext(t *testing.T) {
+func TestRelayRequestEndsWithItsContext(t *testing.T) {
 	connection, silentPeer := net.Pipe()
 	defer silentPeer.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
-	if err := Handshake(ctx, connection, nil, "a0", "a1"); err != context.DeadlineExceeded { //nolint:errorlint // The error is not wrapped.
-		t.Errorf("Handshake error = %v, expected %v", err, context.DeadlineExceeded)
+	if err := peer.RequestRelay(ctx, connection, nil, "a0", "a1"); err != context.DeadlineExceeded { //nolint:errorlint // The error is not wrapped.
+		t.Errorf("RequestRelay error = %v, expected %v", err, context.DeadlineExceeded)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // minIdleTime exceeds the interval of a transfer's heartbeats, so a connection
-// that has been silent for that long is in a cell's pool.
+// that has been idle for that long is in a cell's pool.
 const minIdleTime = 1500 * time.Millisecond
 
 // relay is one connection through the proxy.
@@ -30,9 +30,9 @@ type relayTable struct {
 	relays   map[*relay]struct{}
 }
 
-// waitForRoom returns true once a relay may be added, or false when ctx ends.
-func (t *relayTable) waitForRoom(ctx context.Context) bool {
-	for !t.makeRoom() {
+// waitForCapacity returns true once a relay may be added, or false when ctx ends.
+func (t *relayTable) waitForCapacity(ctx context.Context) bool {
+	for !t.evictIdleRelays() {
 		if !wait.Sleep(ctx, acceptRetryDelay) {
 			return false
 		}
@@ -40,8 +40,8 @@ func (t *relayTable) waitForRoom(ctx context.Context) bool {
 	return true
 }
 
-// makeRoom closes the idle relays of a full table, and reports whether the table then has room.
-func (t *relayTable) makeRoom() bool {
+// evictIdleRelays closes the idle relays of a full table, and reports whether the table is then below its capacity.
+func (t *relayTable) evictIdleRelays() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.relays) >= t.capacity {

@@ -20,7 +20,8 @@ func parseDocuments(content []byte) ([]*yaml.Node, error) {
 	var jsonError error
 	if trimmed := bytes.TrimSpace(content); len(trimmed) > 0 && (trimmed[0] == '{' || trimmed[0] == '[') {
 		documents, err := parseJSONDocuments(content)
-		if jsonError = err; err == nil {
+		jsonError = err
+		if err == nil {
 			return documents, nil
 		}
 	}
@@ -85,7 +86,8 @@ func (p *jsonParser) parseValue(depth int) (*yaml.Node, error) {
 		node.Kind, node.Tag = yaml.ScalarNode, nullTag
 		return node, nil
 	default:
-		node.Kind, node.Tag, node.Value = yaml.ScalarNode, "!!str", fmt.Sprint(token)
+		node.Kind, node.Tag = yaml.ScalarNode, "!!str"
+		node.Value = fmt.Sprint(token)
 		return node, nil
 	}
 	if depth == maxDepth {

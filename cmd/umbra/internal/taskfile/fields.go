@@ -195,7 +195,8 @@ func checkRequiredFields(spec *umbrav1.TaskSpec) error {
 			missing = append(missing, name)
 		}
 	}
-	if slices.Sort(missing); len(missing) > 0 {
+	slices.Sort(missing)
+	if len(missing) > 0 {
 		return errors.New("missing " + strings.Join(missing, ", "))
 	}
 	return nil

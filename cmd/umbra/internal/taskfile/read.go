@@ -71,7 +71,8 @@ func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.
 
 // listItems treats anything but a sequence as a sequence of one item.
 func listItems(node *yaml.Node) []*yaml.Node {
-	if node = resolveAlias(node); node.Kind == yaml.SequenceNode {
+	node = resolveAlias(node)
+	if node.Kind == yaml.SequenceNode {
 		return node.Content
 	} else if isNull(node) {
 		return nil
@@ -144,7 +145,8 @@ func (r *fileReader) readDocument(document *yaml.Node) error {
 }
 
 func (r *fileReader) countExpansion(node *yaml.Node, depth int) error {
-	if r.expandedBytes += 16 + len(node.Value); r.expandedBytes > maxExpandedBytes {
+	r.expandedBytes += 16 + len(node.Value)
+	if r.expandedBytes > maxExpandedBytes {
 		return newNodeError(node, "the tasks expand to more than %d bytes", maxExpandedBytes)
 	}
 	if depth > maxDepth {
@@ -260,7 +262,8 @@ func listFieldNames() string {
 
 // readScalar returns a value's text as typed, so YAML's implicit types cannot change "no" or "1.10".
 func (r *fileReader) readScalar(node *yaml.Node) (string, error) {
-	if node = resolveAlias(node); node.Kind != yaml.ScalarNode {
+	node = resolveAlias(node)
+	if node.Kind != yaml.ScalarNode {
 		return "", newNodeError(node, "expected a plain value, not a list or a mapping")
 	}
 	return node.Value, r.countExpansion(node, 0)
