@@ -8,7 +8,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -45,7 +45,7 @@ func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 		if err != nil || points.isExplicit != test.expected {
 			t.Errorf("%+v: isExplicit = %t, error = %v", test, points.isExplicit, err)
 		}
-		for _, spec.CheckpointMode = range jobapi.CheckpointModes {
+		for _, spec.CheckpointMode = range ledger.CheckpointModes {
 			points, err := loadConsistentPoints(job)
 			if err != nil || points.isExplicit != (spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT) {
 				t.Errorf("%+v with %s: isExplicit = %t, error = %v", test, spec.CheckpointMode, points.isExplicit, err)

@@ -24,6 +24,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -413,7 +414,7 @@ func TestOutputsAreStagedOnceAndNeverReplaced(t *testing.T) {
 func TestCooperatingJobIsConsistentOnlyWhileItWaits(t *testing.T) {
 	for mode, expected := range map[string]string{"": "true false []", "explicit": "false false []", "automatic": "true true [later]"} {
 		j := startScript(t, `until test -e proceed; do sleep 0.01; done; umbra checkpoint; echo | umbra stage later; echo x > staged; sleep 600`,
-			func(spec *ledgerpb.Spec) { spec.Exec.Env[jobapi.CheckpointModeVariable] = mode })
+			func(spec *ledgerpb.Spec) { spec.Exec.Env[ledger.CheckpointModeVariable] = mode })
 		j.pause()
 		before := j.isConsistent()
 		require.NoError(t, os.WriteFile(filepath.Join(j.StateDirectory, "proceed"), nil, 0o644))

@@ -17,8 +17,6 @@ import (
 	"net/url"
 	"os"
 	"strings"
-
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
 
 // The environment of a job.
@@ -27,24 +25,7 @@ const (
 	StateDirectoryVariable = "UMBRA_STATE_DIR"
 	InputDirectoryVariable = "UMBRA_INPUT_DIR"
 	EpochVariable          = "UMBRA_EPOCH"
-	// CheckpointModeVariable, in a spec's environment, says who chooses the states
-	// from which the job may resume.
-	CheckpointModeVariable = "UMBRA_CHECKPOINTS"
 )
-
-// The values of CheckpointModeVariable.
-const (
-	// AutomaticCheckpoints allows any state that a crash could leave.
-	AutomaticCheckpoints = "automatic"
-	// ExplicitCheckpoints allows the initial state, and those that the job checkpoints.
-	ExplicitCheckpoints = "explicit"
-)
-
-// CheckpointModes maps each value of CheckpointModeVariable to its mode.
-var CheckpointModes = map[string]umbrav1.CheckpointMode{
-	AutomaticCheckpoints: umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC,
-	ExplicitCheckpoints:  umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT,
-}
 
 // The request paths.
 const (

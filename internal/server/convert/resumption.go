@@ -7,7 +7,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -38,15 +38,15 @@ func (c *Checker) convertResumption(spec *umbrav1.TaskSpec, converted *ledgerpb.
 }
 
 func (c *Checker) resolveCheckpointMode(mode umbrav1.CheckpointMode, environment map[string]string) umbrav1.CheckpointMode {
-	const variable = jobapi.CheckpointModeVariable
+	const variable = ledger.CheckpointModeVariable
 	if _, isKnown := umbrav1.CheckpointMode_name[int32(mode)]; !isKnown {
 		c.Fail("spec.checkpoint_mode", "is %d, expected explicit or automatic", mode)
 	}
 	value, isDeclared := environment[variable]
-	declared, isKnown := jobapi.CheckpointModes[value]
+	declared, isKnown := ledger.CheckpointModes[value]
 	switch {
 	case isDeclared && !isKnown:
-		c.Fail("spec.exec.env", "has %s=%.100q, expected %s or %s", variable, value, jobapi.AutomaticCheckpoints, jobapi.ExplicitCheckpoints)
+		c.Fail("spec.exec.env", "has %s=%.100q, expected explicit or automatic", variable, value)
 	case isDeclared && cmp.Or(mode, declared) != declared:
 		c.Fail("spec.checkpoint_mode", "is %s, which contradicts %s=%s in spec.exec.env", mode, variable, value)
 	}

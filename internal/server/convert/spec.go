@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -129,7 +129,7 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 		c.checkNoNUL("spec.exec.command", argument)
 	}
 	for _, name := range slices.Sorted(maps.Keys(exec.Env)) {
-		if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") && name != jobapi.CheckpointModeVariable {
+		if name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") && name != ledger.CheckpointModeVariable {
 			c.Fail("spec.exec.env", "has the name %.100q; a name is not empty, has no '=' and does not start with UMBRA_", name)
 		}
 		c.checkNoNUL("spec.exec.env", name+exec.Env[name])

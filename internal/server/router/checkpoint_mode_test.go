@@ -5,7 +5,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
 )
@@ -25,7 +25,7 @@ func TestOldAgentFindsTheCheckpointModeInTheEnvironment(t *testing.T) {
 
 		err := scheduleStream{SessionStream: discardingSession{}}.Send(&agentpb.SessionResponse{Updates: []*agentpb.ScheduleUpdate{update}})
 
-		if actual := update.Tasks[0].Spec.Exec.Env[jobapi.CheckpointModeVariable]; err != nil || actual != expected || stored.Spec.Exec.Env != nil {
+		if actual := update.Tasks[0].Spec.Exec.Env[ledger.CheckpointModeVariable]; err != nil || actual != expected || stored.Spec.Exec.Env != nil {
 			t.Errorf("%s: variable = %q, stored env = %v, error = %v, expected %q in a copy", mode, actual, stored.Spec.Exec.Env, err, expected)
 		}
 	}

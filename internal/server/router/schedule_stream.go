@@ -5,7 +5,6 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard"
@@ -41,10 +40,10 @@ func (s scheduleStream) Send(response *agentpb.SessionResponse) (err error) {
 // declareCheckpointMode returns task with its mode in its env. An agent of 0.1.0 looks
 // nowhere else, and would resume a program in explicit mode from arbitrary files.
 func declareCheckpointMode(task *ledgerpb.Task) *ledgerpb.Task {
-	for value, mode := range jobapi.CheckpointModes {
+	for value, mode := range ledger.CheckpointModes {
 		if mode == task.Spec.GetCheckpointMode() {
 			spec := proto.CloneOf(task.Spec)
-			proto.Merge(spec.Exec, &umbrav1.ExecJob{Env: map[string]string{jobapi.CheckpointModeVariable: value}})
+			proto.Merge(spec.Exec, &umbrav1.ExecJob{Env: map[string]string{ledger.CheckpointModeVariable: value}})
 			return ledger.ReplaceSpec(task, spec)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/units"
-	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 // Kind is the shape of a field's value.
@@ -165,7 +165,7 @@ func parsePriority(text string) (umbrav1.Priority, error) {
 
 func parseCheckpointMode(text string) (umbrav1.CheckpointMode, error) {
 	name := strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "checkpoint_mode_")
-	if mode, ok := jobapi.CheckpointModes[name]; ok {
+	if mode, ok := ledger.CheckpointModes[name]; ok {
 		return mode, nil
 	}
 	return 0, fmt.Errorf("%q is not explicit or automatic", text)
