@@ -9,7 +9,7 @@ plugins:
   # Codecs without reflection, for the messages that every decision passes through.
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [module=github.com/kobalt-orbital/umbra, features=marshal+unmarshal+unmarshal_unsafe+size]
+    opt: [module=github.com/kobalt-orbital/umbra, features=marshal+unmarshal+size]
     types:
       - umbra.v1.SubmitTasksRequest
       - umbra.v1.SubmitTasksResponse

@@ -9,7 +9,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// taskParts has room for the parts that every unfinished task has.
+// taskParts has storage for the parts that every unfinished task has.
 type taskParts struct {
 	task     ledgerpb.Task
 	spec     ledgerpb.Spec
@@ -17,10 +17,12 @@ type taskParts struct {
 	segments [1]*ledgerpb.Segment
 }
 
-// decodeTask decodes into p, which is zero. The task's strings share encoded.
-func (p *taskParts) decodeTask(encoded string) (*ledgerpb.Task, error) {
-	p.task.Spec, p.task.Decision, p.task.Reservation = &p.spec, &p.decision, p.segments[:0]
-	err := p.task.UnmarshalVTUnsafe(unsafe.Slice(unsafe.StringData(encoded), len(encoded)))
+// decodeTask decodes into p, which is zero.
+func (p *taskParts) decodeTask(encoded []byte) (*ledgerpb.Task, error) {
+	p.task.Spec = &p.spec
+	p.task.Decision = &p.decision
+	p.task.Reservation = p.segments[:0]
+	err := p.task.UnmarshalVT(encoded)
 	if p.task.Status == ledgerpb.Status_STATUS_FORWARDED && p.decision.SizeVT() == 0 {
 		p.task.Decision = nil
 	}
@@ -28,7 +30,7 @@ func (p *taskParts) decodeTask(encoded string) (*ledgerpb.Task, error) {
 }
 
 func (p *taskParts) decodeLiveTask(encoded string) *ledgerpb.Task {
-	task, err := p.decodeTask(encoded)
+	task, err := p.decodeTask(unsafe.Slice(unsafe.StringData(encoded), len(encoded))) // Decoding only reads its input.
 	if err != nil {
 		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
 	}
@@ -64,16 +66,16 @@ func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*led
 	transaction := s.NewTransaction()
 	encodedTasks, err := DecodeExcept(transaction, encoded, transactionTasksField, make([][]byte, 0, 1))
 	for _, encodedTask := range encodedTasks {
-		copied := string(encodedTask)
-		task, err := AllocateTaskBlock(s, &s.tasks.parts).decodeTask(copied)
+		task, err := AllocateTaskBlock(s, &s.tasks.parts).decodeTask(encodedTask)
 		if err != nil {
 			return nil, nil, err
 		}
 		if !HasSpec(encodedTask) {
 			task.Spec = nil
 		}
-		if transaction.Tasks = append(transaction.Tasks, task); task.Spec != nil && !IsFinished(task) && isCompactable(task, encodedTask) {
-			liveTasks = append(liveTasks, EncodedTask{task.Id, task, copied})
+		transaction.Tasks = append(transaction.Tasks, task)
+		if task.Spec != nil && !IsFinished(task) && isCompactable(task, encodedTask) {
+			liveTasks = append(liveTasks, EncodedTask{task.Id, task, string(encodedTask)})
 		}
 	}
 	return transaction, liveTasks, err
