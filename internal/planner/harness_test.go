@@ -38,6 +38,8 @@ type testShard struct {
 	publicationCount uint64
 	// hasManualExits leaves it to the test to report exits.
 	hasManualExits bool
+	// silentCells send no heartbeats and report no exits.
+	silentCells map[string]bool
 }
 
 func newTestShard(t testing.TB, platformCount, cellsPerPlatform int) *testShard {
@@ -101,10 +103,12 @@ func (s *testShard) advance(duration int64) {
 	for end := s.now + duration; s.now < end; {
 		s.now = min(end, s.now+100, max(s.now+1, s.planner.NextWakeTime()))
 		for cell := range s.state.Cells("") {
-			s.planner.RecordHeartbeat(s.now, cell.Record.Name)
+			if !s.silentCells[cell.Name] {
+				s.planner.RecordHeartbeat(s.now, cell.Name)
+			}
 		}
 		for _, task := range s.state.Tasks() {
-			if !s.hasManualExits && ledger.IsStarted(task) && computeRemainingWork(s.now, task) == 0 {
+			if !s.hasManualExits && !s.silentCells[task.Cell] && ledger.IsStarted(task) && computeRemainingWork(s.now, task) == 0 {
 				s.tryCommand(newExitCommand(task, &pb.ExitReport{WorkDone: ledger.ComputeTotalWork(task)}))
 			}
 		}
