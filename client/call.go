@@ -13,7 +13,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/base/workers"
 )
 
 const (
@@ -132,7 +131,8 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 				return nil, u.explainInterruption(ended.err)
 			}
 			if !IsRetryable(ended.err) {
-				if u.pool.recordAnswer(ended.server, ended.trailer); len(ended.trailer[ForwardedTrailer]) > 0 {
+				u.pool.recordAnswer(ended.server, ended.trailer)
+				if len(ended.trailer[ForwardedTrailer]) > 0 {
 					u.client.refreshRoutes()
 				}
 				return ended.response, ended.err
@@ -142,7 +142,8 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 			if u.awaited == nil && !u.admitWait() {
 				return nil, u.lastErr
 			}
-			if u.credits = nil; u.awaited == nil || u.checkSilence() {
+			u.credits = nil
+			if u.awaited == nil || u.checkSilence() {
 				u.resendIfAdmitted(ctx)
 			}
 		case <-u.credits:
@@ -165,7 +166,8 @@ func (u *unaryCall) resendIfAdmitted(ctx context.Context) {
 		u.startAttempt(ctx)
 		return
 	}
-	if u.timer.Reset(u.delays.drawDelay()); !isLeaderless {
+	u.timer.Reset(u.delays.drawDelay())
+	if !isLeaderless {
 		u.credits = u.pool.resendCredits
 	}
 }
@@ -189,10 +191,10 @@ func (u *unaryCall) startAttempt(ctx context.Context) {
 	}
 	u.awaited, u.busyServers = started.server, append(u.busyServers, started.server)
 	u.timer.Reset(u.silenceTimeout)
-	workers.Go(func() {
+	go func() {
 		started.err = started.server.connection.Invoke(ctx, u.method, u.request, started.response, options...)
 		u.finished <- started
-	})
+	}()
 }
 
 func isOutputOption(option grpc.CallOption) bool {
@@ -216,16 +218,20 @@ func (u *unaryCall) checkSilence() bool {
 }
 
 func (u *unaryCall) scheduleRetry(failed *attempt) {
-	u.lastErr, u.awaited, u.credits = failed.err, nil, nil
+	u.lastErr = failed.err
+	u.awaited, u.credits = nil, nil
 	if u.shard != noShard {
 		u.client.refreshRoutes()
 	}
 	u.failureCount++
 	if status.Code(failed.err) != codes.Unavailable {
 		failed.server.answeredAt.Store(u.pool.readClock())
-	} else if u.client.recordRouteFailure(u.route, failed.server); u.failureCount%min(len(u.pool.endpoints)-len(u.busyServers), maxImmediateAttempts) != 0 {
-		u.timer.Reset(0)
-		return
+	} else {
+		u.client.recordRouteFailure(u.route, failed.server)
+		if u.failureCount%min(len(u.pool.endpoints)-len(u.busyServers), maxImmediateAttempts) != 0 {
+			u.timer.Reset(0)
+			return
+		}
 	}
 	u.timer.Reset(u.delays.drawDelay())
 }

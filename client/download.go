@@ -42,7 +42,8 @@ func openFileDownload(root *os.Root, name string, sizeBytes int64, identity ...a
 		}
 		d.offset, d.isResumed = partial.Size(), true
 	} else if final, err := root.Lstat(name); err == nil && final.Mode().IsRegular() && final.Size() == sizeBytes {
-		d.offset, d.isResumed, d.isAtFinalName = sizeBytes, true, true
+		d.offset, d.isResumed = sizeBytes, true
+		d.isAtFinalName = true
 	}
 	return d, nil
 }
@@ -56,7 +57,8 @@ func formatPartialName(identity ...any) string {
 
 // reset discards the partial file. A file at the final name stays until a verified one replaces it.
 func (d *fileDownload) reset() error {
-	d.offset, d.isResumed, d.isAtFinalName = 0, false, false
+	d.offset, d.isResumed = 0, false
+	d.isAtFinalName = false
 	if err := d.root.Remove(d.partialName); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

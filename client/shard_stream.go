@@ -58,7 +58,8 @@ func (q *shardQueue) shedDuringOutage(submissions []*Submission) []*Submission {
 		return submissions
 	}
 	sentCount := 0
-	if q.client.refreshRoutes(); q.client.pool.admitTrial() {
+	q.client.refreshRoutes()
+	if q.client.pool.admitTrial() {
 		sentCount = 1
 	}
 	q.retrySubmissions(submissions[sentCount:], *outage)
@@ -199,7 +200,8 @@ func (s *shardStream) receiveResults() error {
 		s.queue.silenceCount.Store(0)
 		answered, err := s.takeAnswered(response.Results)
 		s.trackAvailability(answered)
-		if s.queue.settleSubmissions(answered); err != nil {
+		s.queue.settleSubmissions(answered)
+		if err != nil {
 			return err
 		}
 	}
@@ -254,7 +256,8 @@ func (s *shardStream) fail(err error) {
 	s.pending, s.hasFailed = nil, true
 	s.watchdog.Stop()
 	s.mutex.Unlock()
-	if s.cancel(err); errors.Is(context.Cause(s.ctx), errSilent) {
+	s.cancel(err)
+	if errors.Is(context.Cause(s.ctx), errSilent) {
 		s.queue.silenceCount.Add(1)
 		err = status.Errorf(codes.Unavailable, "server %s has decided nothing for too long", s.server.address)
 	} else if errors.Is(err, io.EOF) && len(unanswered) > 0 {

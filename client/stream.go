@@ -65,7 +65,8 @@ func (s *SubmitStream) Submit(submissions ...*Submission) {
 	defer s.mutex.Unlock()
 	for _, submission := range submissions {
 		queue := s.getQueue(s.client.findShard(submission.Request))
-		if queue.unsent = append(queue.unsent, submission); len(queue.unsent) == 1 {
+		queue.unsent = append(queue.unsent, submission)
+		if len(queue.unsent) == 1 {
 			queue.wake()
 		}
 	}

@@ -108,7 +108,8 @@ func (c *Client) submitBatch(ctx context.Context, requests []*umbrav1.SubmitTask
 				retryIndexes = append(retryIndexes, indexes[position])
 			}
 		}
-		if indexes = retryIndexes; len(indexes) == 0 || delays.wait(ctx) != nil {
+		indexes = retryIndexes
+		if len(indexes) == 0 || delays.wait(ctx) != nil {
 			return nil
 		}
 	}

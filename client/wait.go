@@ -132,7 +132,8 @@ func (f *taskFollower) recordTask(task *umbrav1.Task) {
 	if !isFollowed || task.Revision <= previous.GetRevision() || IsFinished(previous.GetState()) {
 		return
 	}
-	if f.latest[task.RequestId] = task; IsFinished(task.State) {
+	f.latest[task.RequestId] = task
+	if IsFinished(task.State) {
 		f.finishedCount++
 	}
 	if f.onChange != nil {

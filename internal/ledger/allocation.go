@@ -5,7 +5,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// transactionBlock is a transaction with room for the one task that most have.
+// transactionBlock is a transaction with storage for the one task that most have.
 type transactionBlock struct {
 	transaction ledgerpb.Transaction
 	tasks       [1]*ledgerpb.Task

@@ -31,7 +31,7 @@ type Cell struct {
 	// storageTaskIDs holds the tasks that list the cell in StorageCells.
 	storageTaskIDs IDSet
 	objectIDs      IDSet
-	taskIDs        lazyIDSet
+	taskIDs        IDSet
 	// neededCopyCount counts the active replicas of objects with data, and
 	// verifiedCopyCounts the verified ones among them, by incarnation.
 	neededCopyCount    int
@@ -40,11 +40,11 @@ type Cell struct {
 
 // Tasks yields, in order of id, the unfinished tasks whose cell or move target is this cell.
 func (c *Cell) Tasks() iter.Seq[*ledgerpb.Task] {
-	return readRecords(c.taskIDs.listIDs(), c.state.Task)
+	return readRecords(c.taskIDs, c.state.Task)
 }
 
 // TaskCount returns the number of tasks that Tasks yields.
-func (c *Cell) TaskCount() int { return c.taskIDs.countIDs() }
+func (c *Cell) TaskCount() int { return len(c.taskIDs) }
 
 // Objects yields, in order of id, the objects of which this cell is a replica.
 func (c *Cell) Objects() iter.Seq[*ledgerpb.Object] { return readRecords(c.objectIDs, c.state.Object) }
@@ -63,7 +63,8 @@ func (c *Cell) countReplica(object *ledgerpb.Object, replica *ledgerpb.Replica, 
 	if replica.Retiring || !HasData(object.Content) {
 		return
 	}
-	if c.neededCopyCount += sign; !replica.Verified {
+	c.neededCopyCount += sign
+	if !replica.Verified {
 		return
 	}
 	if c.verifiedCopyCounts == nil {

@@ -108,7 +108,8 @@ func invert[R any](replacements []Replacement[R]) []Replacement[R] {
 
 // describeChange fills in change, which is zero, and returns it.
 func (s *State) describeChange(change *Change, transaction *ledgerpb.Transaction) *Change {
-	change.Transaction, change.previousSequence, change.previousTime = transaction, s.sequence, s.time
+	change.Transaction = transaction
+	change.previousSequence, change.previousTime = s.sequence, s.time
 	change.Tasks = change.onlyTask[:0]
 	for _, task := range transaction.Tasks {
 		replacement := Replacement[ledgerpb.Task]{Old: s.tasks.peek(task.Id)}
@@ -229,12 +230,12 @@ func (s *State) replaceTask(replacement Replacement[ledgerpb.Task]) {
 	s.visitTaskCells(old, func(cell *Cell) {
 		cell.countTask(old, -1)
 		if name := cell.Name; task.GetCell() != name && task.GetMove().GetTarget() != name {
-			cell.taskIDs.removeID(old.Id)
+			cell.taskIDs.Remove(old.Id)
 		}
 	})
 	s.visitTaskCells(task, func(cell *Cell) {
 		cell.countTask(task, 1)
-		cell.taskIDs.addID(task.Id)
+		cell.taskIDs.Add(task.Id)
 	})
 	s.replaceTaskStorage(old, task)
 	switch {

@@ -29,7 +29,8 @@ func (s *State) countEligibleCells() int {
 	inServiceCount := 0
 	for cell := range s.Cells("") {
 		if cell.Record.Agent != nil && !IsEvacuating(cell.Record) {
-			if inServiceCount++; inServiceCount > 2*s.durableCellCount && inServiceCount >= RequiredCopies {
+			inServiceCount++
+			if inServiceCount > 2*s.durableCellCount && inServiceCount >= RequiredCopies {
 				break
 			}
 		}

@@ -33,7 +33,8 @@ func (f *FieldScanner) ScanNext() []byte {
 		if valueLength < 0 {
 			return nil
 		}
-		if f.Data = value[valueLength:]; number == f.Number && wireType == protowire.BytesType {
+		f.Data = value[valueLength:]
+		if number == f.Number && wireType == protowire.BytesType {
 			element, _ := protowire.ConsumeBytes(value)
 			return element
 		}

@@ -190,7 +190,8 @@ func (s *State) checkOccupancy(change *Change) error {
 func (s *State) checkAdmission(change *Change, old, task *ledgerpb.Task) error {
 	cellName := task.GetCell()
 	if IsStarted(old) {
-		if cellName = task.GetMove().GetTarget(); cellName == old.Move.GetTarget() {
+		cellName = task.GetMove().GetTarget()
+		if cellName == old.Move.GetTarget() {
 			return nil
 		}
 	}

@@ -20,7 +20,7 @@ type PrefetchKeys struct {
 
 // Reset empties the lists, and keeps their storage.
 func (k *PrefetchKeys) Reset() {
-	k.IDs, k.Requests, k.Tenants, k.Cells = k.IDs[:0], k.Requests[:0], k.Tenants[:0], k.Cells[:0]
+	*k = PrefetchKeys{k.IDs[:0], k.Requests[:0], k.Tenants[:0], k.Cells[:0]}
 }
 
 // AddRequest adds the keys of a task that has no cell yet.

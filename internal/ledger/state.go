@@ -81,7 +81,7 @@ func (s *State) Task(id uint64) *ledgerpb.Task {
 
 // PeekCellTasks is cell.Tasks without any effect on the cache, so calls for different cells may run concurrently.
 func (s *State) PeekCellTasks(cell *Cell) iter.Seq[*ledgerpb.Task] {
-	return readRecords(cell.taskIDs.listIDs(), s.tasks.peek)
+	return readRecords(cell.taskIDs, s.tasks.peek)
 }
 
 // ReadCount returns how many records Task and Cell.Tasks have returned, as a deterministic measure of work.

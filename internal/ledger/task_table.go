@@ -135,12 +135,14 @@ func (t *taskTable) compact(live EncodedTask) {
 	if entry == nil || entry.decoded != live.task || entry.encoded != "" {
 		return
 	}
-	if entry.encoded = live.encoded; t.fitsInCache() {
+	entry.encoded = live.encoded
+	if t.fitsInCache() {
 		t.decodedCount++
 		t.pendingEvictions = hashindex.PartitionCount
 		return
 	}
-	if entry.decoded = nil; t.pendingEvictions > 0 {
+	entry.decoded = nil
+	if t.pendingEvictions > 0 {
 		t.pendingEvictions--
 		t.evictPartition()
 	}

@@ -31,7 +31,8 @@ func (s *State) indexUnsavedLogs(old, object *ledgerpb.Object) {
 	for _, logs := range old.GetUnsavedLogs() {
 		if ids := s.logObjectIDs[logs.Cell]; !HasUnsavedLogs(object, logs.Cell) {
 			ids.Remove(old.Id)
-			if s.logObjectIDs[logs.Cell] = ids; len(ids) == 0 {
+			s.logObjectIDs[logs.Cell] = ids
+			if len(ids) == 0 {
 				delete(s.logObjectIDs, logs.Cell)
 			}
 		}

@@ -122,7 +122,8 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 				break
 			}
 			// The job cannot stay on the cell across this step, so it begins after it.
-			profile, remaining, power = profile[:0], demand.Work, 0
+			profile = profile[:0]
+			remaining, power = demand.Work, 0
 			latest = demand.End - DivideUp(remaining, demand.Load.Power)
 		}
 		if power == 0 {
@@ -137,7 +138,8 @@ func (t *Timeline) fitStepByStep(demand *Demand, profile []Grant) ([]Grant, bool
 		if run < len(profile) {
 			previous = profile[len(profile)-1].Load.Power
 		}
-		if power = demand.smoothPower(power, previous, len(profile)); power != previous {
+		power = demand.smoothPower(power, previous, len(profile))
+		if power != previous {
 			if len(profile) == MaxGrants {
 				break
 			}

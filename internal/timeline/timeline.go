@@ -121,10 +121,12 @@ func (t *Timeline) SetLimits(limits []Limit) {
 	t.mayBeOvercommitted = false
 	for index := range steps {
 		step := &steps[index]
-		if limits = skipLimits(limits, step.Start); step.Reserved.exceedsDrawLimit(&limits[0].Load) {
+		limits = skipLimits(limits, step.Start)
+		if step.Reserved.exceedsDrawLimit(&limits[0].Load) {
 			t.mayBeOvercommitted = true
 		}
-		if step.Limit = limits[0].Load; count == 0 || !haveEqualLoads(&steps[count-1], step) {
+		step.Limit = limits[0].Load
+		if count == 0 || !haveEqualLoads(&steps[count-1], step) {
 			steps[count] = *step
 			count++
 		}

@@ -25,7 +25,8 @@ func (c *cursor) setDirectory(directory *Directory, descriptor int) {
 	if c.directory != nil {
 		unix.Close(c.descriptor)
 	}
-	c.directory, c.descriptor, c.inodes = directory, descriptor, c.inodes[:directory.getDepth()]
+	c.directory, c.descriptor = directory, descriptor
+	c.inodes = c.inodes[:directory.getDepth()]
 }
 
 func (c *cursor) reset() { c.setDirectory(nil, c.root) }
@@ -64,7 +65,8 @@ func (c *cursor) ascend() {
 		c.reset()
 		return
 	}
-	if c.setDirectory(parent, descriptor); inode != c.inodes[parent.depth-1] {
+	c.setDirectory(parent, descriptor)
+	if inode != c.inodes[parent.depth-1] {
 		c.reset()
 	}
 }

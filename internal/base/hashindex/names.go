@@ -16,8 +16,6 @@ func HashName(name string) uint64 { return maphash.String(nameSeed, name) }
 // Names maps names to pointers. The zero Names is empty.
 type Names[V any] struct {
 	table Table[namedValue[V]]
-	// last saves the lookup when consecutive calls have one name, as those for one transaction do.
-	last namedValue[V]
 }
 
 type namedValue[V any] struct {
@@ -30,15 +28,10 @@ func (n *Names[V]) Count() int { return n.table.Count() }
 
 // Get returns the value of name, or nil.
 func (n *Names[V]) Get(name string) *V {
-	if name == n.last.name && n.last.value != nil {
-		return n.last.value
-	}
 	entry := n.table.Find(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
 	if entry == nil {
 		return nil
 	}
-	// The caller's string compares faster with itself than with an equal one.
-	n.last = namedValue[V]{name, entry.value}
 	return entry.value
 }
 
@@ -51,7 +44,6 @@ func (n *Names[V]) Put(name string, value *V) {
 // Delete removes name if it is present.
 func (n *Names[V]) Delete(name string) {
 	n.table.Delete(HashName(name), func(entry namedValue[V]) bool { return entry.name == name })
-	n.last = namedValue[V]{}
 }
 
 // List returns the names in ascending order.

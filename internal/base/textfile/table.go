@@ -51,7 +51,8 @@ func NewTable(source io.Reader, requiredColumns ...string) (*Table, error) {
 
 func newRecordReader(source io.Reader, separator rune) *csv.Reader {
 	reader := csv.NewReader(source)
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	reader.Comma, reader.TrimLeadingSpace = separator, separator != '\t'
+	reader.FieldsPerRecord = -1
 	return reader
 }
 

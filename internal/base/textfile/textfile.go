@@ -29,7 +29,8 @@ func (r *lineBreakReader) Read(buffer []byte) (int, error) {
 	length := 0
 	for _, character := range buffer[:byteCount] {
 		isRestOfBreak := r.isAfterCR && character == '\n'
-		if r.isAfterCR = character == '\r'; r.isAfterCR {
+		r.isAfterCR = character == '\r'
+		if r.isAfterCR {
 			character = '\n'
 		}
 		if !isRestOfBreak {

@@ -102,10 +102,12 @@ func ParseDuration(text string) (time.Duration, error) {
 			return 0, newSyntaxError(text, example)
 		}
 		term, ok := scaleNumber(match[1], match[2], secondUnits)
-		if seconds += term; !ok || seconds > maxSeconds {
+		seconds += term
+		if !ok || seconds > maxSeconds {
 			return 0, newSyntaxError(text, example)
 		}
-		if rest = rest[len(match[0]):]; rest == "" {
+		rest = rest[len(match[0]):]
+		if rest == "" {
 			return time.Duration(math.Round(seconds * 1e9)), nil
 		}
 	}

@@ -213,7 +213,8 @@ func (r *run) listPhases() []load.Phase {
 	var phases []load.Phase
 	if r.WaitingCount > 0 {
 		phase := r.Phase
-		phase.Rate, phase.Warmup, phase.StartDelay = r.Rates[0], 0, waitingDelay
+		phase.Rate, phase.Warmup = r.Rates[0], 0
+		phase.StartDelay = waitingDelay
 		phase.Duration = time.Duration(float64(r.WaitingCount) / phase.Rate * float64(time.Second))
 		phases = append(phases, phase)
 	}

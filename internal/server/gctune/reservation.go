@@ -1,16 +1,12 @@
 package gctune
 
 import (
-	"context"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"unsafe"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -19,13 +15,6 @@ const (
 	reservedBlockBytes = 16 << 20
 	// spareHugeBytes exceeds what the heap grows by in a tuneInterval.
 	spareHugeBytes = 192 << 20
-	hugePageBytes  = 2 << 20
-	// A process that allocates minPrefaultBytes in a tuneInterval keeps room for prefaultIntervals of that resident.
-	minPrefaultBytes = 256 << 10
-	// It also keeps room for a sudden burst, such as a cut: as much as it uses, up to maxBurstBytes.
-	maxBurstBytes     = 96 << 20
-	prefaultIntervals = 3
-	prefaultThreads   = 4
 )
 
 // reservation is a part of the heap that was mapped in advance. The runtime maps each
@@ -36,41 +25,11 @@ type reservation struct {
 	hugeCount int
 }
 
-// followHeap keeps the blocks ready for the heap's growth, until ctx ends.
-func (r *reservation) followHeap(ctx context.Context) {
-	lastBytes := readMetric(allocatedMetric)
-	for isLive := true; isLive; isLive = wait.Sleep(ctx, tuneInterval) {
-		usedBytes, freeBytes := sumHeapClasses("objects", "unused", "stacks"), sumHeapClasses("free")
-		newBytes := readMetric(allocatedMetric) - lastBytes
-		lastBytes += newBytes
-		if r.adviseBlocks(usedBytes + freeBytes); newBytes >= minPrefaultBytes {
-			r.prefaultPages(usedBytes+freeBytes, usedBytes+max(prefaultIntervals*newBytes, min(usedBytes, maxBurstBytes)))
-		}
-	}
-}
-
 func sumHeapClasses(classes ...string) (byteCount uint64) {
 	for _, class := range classes {
 		byteCount += readMetric("/memory/classes/heap/" + class + ":bytes")
 	}
 	return byteCount
-}
-
-// prefaultPages makes the reservation resident between two offsets, without changing its content.
-// The first touch of a huge page takes 10 ms if a hypervisor must provide it. Every
-// goroutine allocates from that same page, so all of them would wait.
-func (r *reservation) prefaultPages(startOffset, endOffset uint64) {
-	var threads errgroup.Group
-	threads.SetLimit(prefaultThreads)
-	for offset := startOffset - startOffset%hugePageBytes; offset < min(endOffset, uint64(r.hugeCount)*reservedBlockBytes); offset += hugePageBytes {
-		threads.Go(func() error {
-			for page := offset; page < offset+hugePageBytes; page += uint64(unix.Getpagesize()) {
-				touchPage(r.addresses[page/reservedBlockBytes] + uintptr(page%reservedBlockBytes))
-			}
-			return nil
-		})
-	}
-	_ = threads.Wait()
 }
 
 // adviseBlocks asks for huge pages in the lowest blocks, which the runtime uses first, and

@@ -185,7 +185,8 @@ func (r *Result) WriteSummary(output io.Writer) {
 	for _, outcome := range slices.Sorted(maps.Keys(r.Outcomes)) {
 		fmt.Fprintf(output, " %s %d", outcome, r.Outcomes[outcome])
 	}
-	if fmt.Fprintln(output); r.FirstError != "" {
+	fmt.Fprintln(output)
+	if r.FirstError != "" {
 		fmt.Fprintf(output, "  first error: %s\n", r.FirstError)
 	}
 }

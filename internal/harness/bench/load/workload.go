@@ -123,7 +123,8 @@ func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request 
 	if len(g.Platforms) > 0 && random.Float64() < g.PinnedShare {
 		request.Platform = g.Platforms[g.platformTable.drawIndex(random)]
 	}
-	if request.CheckpointInterval = time.Second + 2*duration; random.Float64() < g.CheckpointShare {
+	request.CheckpointInterval = time.Second + 2*duration
+	if random.Float64() < g.CheckpointShare {
 		request.CheckpointInterval = (duration * 3 / 5).Truncate(time.Millisecond)
 	}
 	return request

@@ -1,7 +1,0 @@
-#include "textflag.h"
-
-TEXT ·touchPage(SB), NOSPLIT, $0-8
-	MOVQ address+0(FP), AX
-	LOCK
-	ADDL $0, (AX)
-	RET
