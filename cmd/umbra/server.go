@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"runtime"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/kobalt-orbital/umbra/internal/fault"
@@ -29,12 +30,15 @@ On SIGTERM it hands over leadership and finishes the calls in progress. Logs are
 JSON lines on standard error.`,
 		Example: "  umbra server --credentials-dir /var/lib/umbra/credentials --data-dir /var/lib/umbra/data",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
+		RunE: func(command *cobra.Command, _ []string) error {
 			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
-			if config.Injector, err = fault.Listen(faultSocket); err != nil {
+			injector, err := fault.Listen(faultSocket)
+			if err != nil {
 				return err
 			}
-			defer config.Injector.Close()
+			defer injector.Close()
+			config.Dial, config.Listen = injector.DialContext, injector.ListenNetwork
+			config.Now, config.FS = injector.Now, injector.WrapFS(vfs.Default)
 			runtime.MemProfileRate = heapSampleBytes
 			go gctune.Tune(command.Context())
 			running, err := server.Start(config)

@@ -190,3 +190,12 @@ func (c *stallingConn) update(change func()) {
 	close(c.changed)
 	c.changed = make(chan struct{})
 }
+
+// ListenNetwork is net.Listen with WrapListener.
+func (i *Injector) ListenNetwork(network, address string) (net.Listener, error) {
+	inner, err := net.Listen(network, address)
+	if err != nil {
+		return nil, err
+	}
+	return i.WrapListener(inner), nil
+}

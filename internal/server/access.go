@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
@@ -147,7 +148,7 @@ func (s *Server) checkValidity(origin *caller) error {
 		return status.Errorf(codes.Unauthenticated, "the certificate of %s is revoked", origin.node)
 	}
 	if claims := origin.claims; claims != nil {
-		if s.loadView().isTokenRevoked(claims.ID, claims.KeyGeneration) {
+		if isTokenRevoked(s.loadView(), claims.ID, claims.KeyGeneration) {
 			return status.Errorf(codes.Unauthenticated, "token %s is revoked", claims.ID)
 		}
 		if claims.ExpiresAt != nil && !s.readLedgerTime().Before(claims.ExpiresAt.Time) {
@@ -157,7 +158,7 @@ func (s *Server) checkValidity(origin *caller) error {
 	return nil
 }
 
-func (v *view) isTokenRevoked(id string, keyGeneration uint32) bool {
+func isTokenRevoked(v *directory.View, id string, keyGeneration uint32) bool {
 	_, isListed := v.RevokedTokens[id]
 	return isListed || !v.AcceptsTokenKey(keyGeneration)
 }

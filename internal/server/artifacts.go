@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -53,7 +54,7 @@ func (s *Server) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey
 	if len(s.loadView().ArtifactShards) == 0 {
 		err = s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
 			if isCreating && len(edited.ArtifactShards) == 0 {
-				edited.ArtifactShards = newView(edited).storageShards
+				edited.ArtifactShards = directory.NewView(edited).StorageShards
 			}
 			return nil
 		})
@@ -94,7 +95,7 @@ func (s *Server) changeArtifact(ctx context.Context, key *shardpb.ArtifactKey, c
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Artifact{Artifact: command}})
+	result, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Artifact{Artifact: command}})
 	return result.GetObject(), err
 }
 
@@ -230,15 +231,15 @@ func (s *artifactService) ListArtifacts(ctx context.Context, request *umbrav1.Li
 		return nil, err
 	}
 	query := &shardpb.Query{Kind: &shardpb.Query_Artifacts{Artifacts: tenant}}
-	merged, nextPageToken, err := mergePages(ctx, s.Server, query, request, func(_ uint32, page *shardpb.QueryResult) (entries []keyed[*ledgerpb.Object]) {
+	merged, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, query, request, func(_ uint32, page *shardpb.QueryResult) (entries []shardclient.Keyed[*ledgerpb.Object]) {
 		for _, object := range page.Objects {
-			entries = append(entries, keyed[*ledgerpb.Object]{object.Name, object})
+			entries = append(entries, shardclient.Keyed[*ledgerpb.Object]{Key: object.Name, Item: object})
 		}
 		return entries
 	})
 	response := &umbrav1.ListArtifactsResponse{NextPageToken: nextPageToken}
 	for _, entry := range merged {
-		response.Artifacts = append(response.Artifacts, convertArtifact(entry.item))
+		response.Artifacts = append(response.Artifacts, convertArtifact(entry.Item))
 	}
 	return response, err
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -34,7 +35,7 @@ type backupService struct {
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {
 	ctx := stream.Context()
-	err := s.updateSetting(ctx, getCaller(ctx).newAuditRecord(""), "backup/last", func([]byte) ([]byte, error) {
+	err := s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(""), "backup/last", func([]byte) ([]byte, error) {
 		return s.readLedgerTime().MarshalText()
 	})
 	if err == nil {
@@ -65,7 +66,7 @@ func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc
 // copySnapshot writes a snapshot that holds every transaction committed before
 // the call. It tries the shard's replicas last to first, since the first is the preferred leader.
 func (s *Server) copySnapshot(ctx context.Context, shardID uint32, destination io.Writer) error {
-	present, err := s.query(ctx, shardID, &shardpb.Query{})
+	present, err := s.shards.Query(ctx, shardID, &shardpb.Query{})
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,7 @@ func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord,
 			shards = append(shards, report.Shard)
 		}
 	}
-	if err := s.repairEveryPointer(ctx, shards); err != nil {
+	if err := s.submissions.RepairEveryPointer(ctx, shards); err != nil {
 		return err
 	}
 	if err := s.spreadEpochFloor(ctx, shards); err != nil {
@@ -138,7 +139,7 @@ func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord,
 	}
 	for _, shardID := range shards {
 		command := &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_FinishRestore{FinishRestore: &ledgerpb.FinishRestoreCommand{Force: isForced}}}
-		_, shardErr := s.execute(ctx, shardID, command)
+		_, shardErr := s.shards.Execute(ctx, shardID, command)
 		err = cmp.Or(err, shardErr)
 	}
 	return err
@@ -148,15 +149,15 @@ func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord,
 func (s *Server) spreadEpochFloor(ctx context.Context, restoredShards []uint32) error {
 	var floor uint64
 	for _, shardID := range restoredShards {
-		policy, err := s.readPolicy(ctx, shardID)
+		policy, err := s.shards.ReadPolicy(ctx, shardID)
 		if err != nil {
 			return err
 		}
 		floor = max(floor, policy.EpochFloor)
 	}
-	return forEachShard(s.loadView().shardCount, func(shardID uint32) error {
+	return shardclient.ForEachShard(s.loadView().ShardCount, func(shardID uint32) error {
 		for {
-			_, err := s.updatePolicy(ctx, shardID, nil, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
+			_, err := s.shards.UpdatePolicy(ctx, shardID, nil, func(stored *ledgerpb.Policy) (*ledgerpb.Policy, error) {
 				policy := proto.CloneOf(stored)
 				policy.EpochFloor = max(policy.EpochFloor, floor)
 				return policy, nil
@@ -170,8 +171,8 @@ func (s *Server) spreadEpochFloor(ctx context.Context, restoredShards []uint32) 
 
 func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {
 	var reports []*umbrav1.RestoreReport
-	for shardID := range s.loadView().shardCount {
-		result, err := s.query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.RestoreReportKey}})
+	for shardID := range s.loadView().ShardCount {
+		result, err := s.shards.Query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.RestoreReportKey}})
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +195,7 @@ type snapshotService struct {
 
 func (s *snapshotService) ReadSnapshot(request *backuppb.ReadSnapshotRequest, stream grpc.ServerStreamingServer[backuppb.ReadSnapshotResponse]) error {
 	replica := s.router.Replica(request.Shard)
-	ctx, cancel := context.WithTimeout(stream.Context(), quorumTimeout)
+	ctx, cancel := context.WithTimeout(stream.Context(), shardclient.QuorumTimeout)
 	defer cancel()
 	if replica == nil || replica.Store().WaitUntilAppended(ctx, request.Sequence) != nil {
 		return status.Errorf(codes.Unavailable, "server %s has no current replica of shard %d", s.name, request.Shard)

@@ -74,7 +74,7 @@ func newOperatorAudit(ctx context.Context, target string) *ledgerpb.AuditRecord 
 // isCallRecorded reports whether an earlier attempt has succeeded on shard 0, for a call whose effect is outside the ledger.
 func (s *Server) isCallRecorded(ctx context.Context, audit *ledgerpb.AuditRecord) (bool, error) {
 	// A conflict is no final outcome, so this records nothing.
-	result, err := s.execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: ledgerpb.Refusal_REFUSAL_CONFLICT}})
+	result, err := s.shards.Execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: ledgerpb.Refusal_REFUSAL_CONFLICT}})
 	if status.Code(err) == codes.Aborted {
 		return false, nil
 	}
@@ -89,7 +89,7 @@ func (s *Server) commitRefusal(ctx context.Context, audit *ledgerpb.AuditRecord,
 	if !isFinal || audit.GetCallId() == 0 {
 		return err
 	}
-	if _, outcome := s.execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}}); status.Code(outcome) != status.Code(err) {
+	if _, outcome := s.shards.Execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}}); status.Code(outcome) != status.Code(err) {
 		return outcome
 	}
 	return err

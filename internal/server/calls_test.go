@@ -73,7 +73,7 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 		setPaused(c.operator, false)
 		require.Value(deliver())
 		for shard := range uint32(2) {
-			if require.Value(c.nodes["s0"].server.readPolicy(ctx, shard)).AdmissionPaused {
+			if require.Value(c.nodes["s0"].server.shards.ReadPolicy(ctx, shard)).AdmissionPaused {
 				t.Errorf("admission_paused of shard %d = true, expected false", shard)
 			}
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 // maxReplicas bounds the voters of a shard.
@@ -148,12 +149,12 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 	return transfer, err
 }
 
-// findLeader waits, for up to quorumTimeout, until a server reports that it leads the shard.
+// findLeader waits, for up to shardclient.QuorumTimeout, until a server reports that it leads the shard.
 func (s *Server) findLeader(ctx context.Context, shardID uint32) (string, error) {
 	if replica := s.router.Replica(shardID); replica != nil && replica.Group().Leader() != "" {
 		return replica.Group().Leader(), nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, shardclient.QuorumTimeout)
 	defer cancel()
 	for {
 		if leader := s.collectStatus(ctx).Shards[shardID].Leader; leader != "" {
@@ -234,9 +235,9 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 			return nil, err
 		}
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	waitCtx, cancel := context.WithTimeout(ctx, shardclient.QuorumTimeout)
 	defer cancel()
-	for request.Shard >= s.loadView().shardCount && !s.collectStatus(waitCtx).Shards[request.Shard].Converged {
+	for request.Shard >= s.loadView().ShardCount && !s.collectStatus(waitCtx).Shards[request.Shard].Converged {
 		if !wait.Sleep(waitCtx, reconcileInterval) {
 			return nil, status.Errorf(codes.Unavailable, "the replicas of shard %d have not all joined yet; repeat the call", request.Shard)
 		}
@@ -257,8 +258,8 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 
 func (s *clusterService) foundShard(ctx context.Context, request *umbrav1.AddShardRequest) error {
 	current := s.loadView()
-	if request.Shard != current.shardCount || request.Shard >= directory.MaxShards {
-		return status.Errorf(codes.FailedPrecondition, "shard is %d; the next shard is %d, and the limit is %d shards", request.Shard, current.shardCount, directory.MaxShards)
+	if request.Shard != current.ShardCount || request.Shard >= directory.MaxShards {
+		return status.Errorf(codes.FailedPrecondition, "shard is %d; the next shard is %d, and the limit is %d shards", request.Shard, current.ShardCount, directory.MaxShards)
 	}
 	layout := &directorypb.Shard{Replicas: request.Servers, FoundingNonce: rand.Text()}
 	if len(layout.Replicas) == 0 {

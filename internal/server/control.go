@@ -61,7 +61,7 @@ func (s *controlService) ExchangeDirectory(_ context.Context, offer *serverpb.Di
 
 func (s *controlService) StageShard(_ context.Context, request *serverpb.StageShardRequest) (*serverpb.StageShardResponse, error) {
 	path := joinStagingPath(directory.JoinShardPath(s.config.DataDirectory, request.Shard), request.Nonce)
-	return &serverpb.StageShardResponse{}, shard.Bootstrap(s.fs, path, []string{s.name})
+	return &serverpb.StageShardResponse{}, shard.Bootstrap(s.config.FS, path, []string{s.name})
 }
 
 func (s *controlService) TransferLeadership(ctx context.Context, request *umbrav1.TransferLeadershipRequest) (*umbrav1.TransferLeadershipResponse, error) {

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"strconv"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
-	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // Shard 0 orders the changes to the directory, and each server works from a
@@ -29,33 +27,7 @@ const (
 	directoryRefreshInterval = 500 * time.Millisecond
 )
 
-// view is a revision of the directory with the tables that routing derives from it. It is immutable.
-type view struct {
-	directory.Directory
-	shardCount uint32
-	// populatedShards lists the shards that have a platform.
-	populatedShards []uint32
-	// storageShards lists those that can keep copies on two platforms, or all of them if none can.
-	storageShards []uint32
-}
-
-func newView(source directory.Directory) *view {
-	derived := &view{Directory: source, shardCount: source.CountReadyShards()}
-	for shard, platformCount := range source.CountPlatforms() {
-		if platformCount > 0 {
-			derived.populatedShards = append(derived.populatedShards, uint32(shard))
-		}
-		if platformCount > 1 {
-			derived.storageShards = append(derived.storageShards, uint32(shard))
-		}
-	}
-	if len(derived.storageShards) == 0 {
-		derived.storageShards = derived.populatedShards
-	}
-	return derived
-}
-
-func (s *Server) loadView() *view { return s.currentView.Load() }
+func (s *Server) loadView() *directory.View { return s.currentView.Load() }
 
 func (s *Server) listReplicas(shard uint32) []string {
 	if shards := s.loadView().Shards; int(shard) < len(shards) {
@@ -80,64 +52,18 @@ func (s *Server) adoptDirectory(offered *directorypb.Directory) {
 	if err := adopted.Save(s.config.CredentialsDirectory); err != nil {
 		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
 	}
-	s.currentView.Store(newView(adopted))
+	s.currentView.Store(directory.NewView(adopted))
 	s.peers.closeRemoved(s.loadView())
-}
-
-// readSetting returns a setting of shard 0. One that does not exist has revision 0.
-func (s *Server) readSetting(ctx context.Context, key string) (*ledgerpb.Setting, error) {
-	return s.readShardSetting(ctx, 0, key)
-}
-
-func (s *Server) readShardSetting(ctx context.Context, shard uint32, key string) (*ledgerpb.Setting, error) {
-	result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: key}})
-	if settings := result.GetSettings(); len(settings) > 0 && settings[0].Key == key {
-		return settings[0], nil
-	}
-	return &ledgerpb.Setting{Key: key}, err
-}
-
-func (s *Server) listSettings(ctx context.Context, prefix string) ([]*ledgerpb.Setting, error) {
-	result, err := s.query(ctx, 0, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: prefix}})
-	return result.GetSettings(), err
-}
-
-// putSettings writes settings atomically. It fails with codes.Aborted if one is not at its Revision.
-func (s *Server) putSettings(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, settings ...*ledgerpb.Setting) (*ledgerpb.Result, error) {
-	return s.execute(ctx, shard, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: settings}}})
-}
-
-// updateSetting replaces a setting of shard 0 with what edit makes of its value,
-// retrying after a conflict. Unless audit has a call ID, edit must be idempotent,
-// because a write that a failover repeats conflicts with itself.
-func (s *Server) updateSetting(ctx context.Context, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
-	return s.updateShardSetting(ctx, 0, audit, key, edit)
-}
-
-func (s *Server) updateShardSetting(ctx context.Context, shard uint32, audit *ledgerpb.AuditRecord, key string, edit func(value []byte) ([]byte, error)) error {
-	for {
-		setting, err := s.readShardSetting(ctx, shard, key)
-		if err != nil {
-			return err
-		}
-		value, err := edit(setting.Value)
-		if err != nil || audit.GetCallId() == 0 && slices.Equal(value, setting.Value) {
-			return err
-		}
-		if _, err := s.putSettings(ctx, shard, audit, &ledgerpb.Setting{Key: key, Value: value, Revision: setting.Revision}); status.Code(err) != codes.Aborted {
-			return err
-		}
-	}
 }
 
 // readDirectory brings this server's copy up to date with shard 0, and returns
 // the revision of the settings that hold it.
 func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err error) {
-	marker, err := s.readSetting(ctx, directoryRevisionKey)
+	marker, err := s.shards.ReadSetting(ctx, 0, directoryRevisionKey)
 	if err != nil || parseRevisionMarker(marker) <= s.loadView().Revision {
 		return marker.Revision, err
 	}
-	setting, err := s.readSetting(ctx, directoryKey)
+	setting, err := s.shards.ReadSetting(ctx, 0, directoryKey)
 	if err != nil {
 		return 0, err
 	}
@@ -152,7 +78,7 @@ func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err
 // updateDirectory commits what edit makes of the current directory, whose
 // Revision it sees already incremented. edit must be idempotent, as for
 // updateSetting. With an audit record it commits even if edit changes nothing.
-func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*view, error) {
+func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*directory.View, error) {
 	if err := s.commitDirectory(ctx, audit, edit); err != nil {
 		return nil, err
 	}
@@ -198,7 +124,7 @@ func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord
 	if err != nil {
 		return err
 	}
-	result, err := s.putSettings(ctx, 0, audit,
+	result, err := s.shards.PutSettings(ctx, 0, audit,
 		&ledgerpb.Setting{Key: directoryKey, Value: content, Revision: settingRevision},
 		&ledgerpb.Setting{Key: directoryRevisionKey, Value: strconv.AppendUint(nil, source.Revision, 10), Revision: settingRevision})
 	if result.GetRepeated() {
@@ -214,7 +140,7 @@ func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord
 // copies. Only a restore or a forced recovery makes that of shard 0 the older.
 func (s *Server) reconcileDirectory(ctx context.Context) error {
 	own := s.loadView().Directory
-	marker, err := s.readSetting(ctx, directoryRevisionKey)
+	marker, err := s.shards.ReadSetting(ctx, 0, directoryRevisionKey)
 	switch storedRevision := parseRevisionMarker(marker); {
 	case err == nil && storedRevision < own.Revision:
 		err = s.storeDirectory(ctx, nil, own, marker.Revision)

@@ -15,18 +15,16 @@
 //     and submission_gate.go.
 //
 // Reaching the shards
-//   - ledger.go runs commands and queries; paging.go merges the shards' pages.
-//   - routing.go selects a task's shard; slots.go moves home slots;
-//     pointer_repair.go restores the pointers that a restored shard lacks.
-//   - directory.go keeps this server's copy of the cluster directory current.
+//   - Package shardclient runs commands and queries, and package submission selects a task's shard.
+//   - directory.go keeps this server's copy of the cluster directory current; clock.go estimates the ledger's time.
 //
 // The tenants' API
-//   - Tasks: tasks.go, submit.go and watch.go.
+//   - Tasks: tasks.go, submit.go, routes.go and watch.go.
 //   - Data, which holders.go relays from cells: artifacts.go, inputs.go, outputs.go and logs.go.
 //
 // The operators' API
 //   - Fleet: fleet.go, platforms.go and telemetry.go.
-//   - Policy and quotas: policy.go, tenants.go and escrow.go.
+//   - Policy and quotas: policy.go, tenants.go and package quota.
 //   - Credentials: tokens.go, token_keys.go, enrollment.go and rotation.go.
 //   - Servers and shards: cluster.go, backup.go, control.go (calls among
 //     servers) and replicas.go (which makes Raft follow the directory).

@@ -58,7 +58,7 @@ func (s *clusterService) CreateJoinToken(ctx context.Context, request *umbrav1.C
 	if err != nil {
 		return nil, err
 	}
-	err = s.updateSetting(ctx, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
+	err = s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(claims.Subject+", token "+claims.ID), joinKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
 		return []byte(cmp.Or(string(value), unusedJoinToken)), nil
 	})
 	return &umbrav1.CreateJoinTokenResponse{Token: token, Id: claims.ID, ExpiresAt: timestamppb.New(claims.ExpiresAt.Time)}, err
@@ -133,7 +133,7 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	if _, err := pki.ParsePublicKey(request.PublicKey); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
 	}
-	err := s.updateSetting(ctx, origin.newAuditRecord(join.Identity.String()), joinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
+	err := s.shards.UpdateSetting(ctx, 0, origin.newAuditRecord(join.Identity.String()), joinKeyPrefix+origin.claims.ID, func(value []byte) ([]byte, error) {
 		if string(value) != unusedJoinToken && !bytes.Equal(value, request.PublicKey) {
 			return nil, status.Errorf(codes.FailedPrecondition, "join token %s was already used", origin.claims.ID)
 		}
@@ -166,7 +166,7 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	return grant, err
 }
 
-func newGrant(current *view) *enrollpb.Grant {
+func newGrant(current *directory.View) *enrollpb.Grant {
 	return &enrollpb.Grant{
 		AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(),
 		TokenPublicKey: current.DeriveTokenPublicKey(), RevokedNodes: current.RevokedNodes,
@@ -216,7 +216,7 @@ func (s *Server) renewOwnCredentials(context.Context) {
 	s.renewals.record(s.credentials.Identity(), current, true)
 }
 
-func (s *Server) updateOwnBundle(current *view) error {
+func (s *Server) updateOwnBundle(current *directory.View) error {
 	identity, certificate, bundle := s.credentials.Identity(), s.credentials.Certificate(), s.credentials.Bundle()
 	isSigned, err := current.HasSigned(certificate)
 	isCurrent := isSigned && !pki.IsRenewalDue(certificate, s.readLedgerTime()) && bundle.AuthoritiesPEM == current.JoinAuthoritiesPEM()

@@ -90,7 +90,7 @@ func TestResubmissionMatchesAcrossUpgradeAndKeyRotation(t *testing.T) {
 		released.FormatVersion, released.SealingKeys = 1, nil
 		requireCode(t, codes.OK, released.Save(node.config.CredentialsDirectory))
 		if node.server != nil {
-			node.server.currentView.Store(newView(released))
+			node.server.currentView.Store(directory.NewView(released))
 		}
 	}
 	var requestIDs []string

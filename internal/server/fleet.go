@@ -10,6 +10,8 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -36,9 +38,9 @@ func (s *Server) findCell(ctx context.Context, name string) (*shardpb.QueryResul
 	}
 	current := s.loadView()
 	notFound := status.Errorf(codes.NotFound, "cell %s does not exist", name)
-	for offset := range current.shardCount {
-		shard := (current.Platforms[guessPlatform(name)] + offset) % current.shardCount
-		result, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cell{Cell: name}})
+	for offset := range current.ShardCount {
+		shard := (current.Platforms[submission.GuessPlatform(name)] + offset) % current.ShardCount
+		result, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cell{Cell: name}})
 		if len(result.GetCells()) > 0 {
 			return result, shard, nil
 		}
@@ -53,16 +55,16 @@ func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCells
 	if request.Platform != "" {
 		return s.listCellsOfPlatform(ctx, request)
 	}
-	cells, nextPageToken, err := mergePages(ctx, s.Server, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, request,
-		func(shard uint32, page *shardpb.QueryResult) (cells []keyed[*umbrav1.Cell]) {
+	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, request,
+		func(shard uint32, page *shardpb.QueryResult) (cells []shardclient.Keyed[*umbrav1.Cell]) {
 			for _, summary := range page.Cells {
-				cells = append(cells, keyed[*umbrav1.Cell]{summary.Record.Name, convert.SummarizeCell(summary, shard, page.Time, false)})
+				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page.Time, false)})
 			}
 			return cells
 		})
 	response := &umbrav1.ListCellsResponse{NextPageToken: nextPageToken}
 	for _, cell := range cells {
-		response.Cells = append(response.Cells, cell.item)
+		response.Cells = append(response.Cells, cell.Item)
 	}
 	return response, err
 }
@@ -70,12 +72,12 @@ func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCells
 func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1.ListCellsRequest) (*umbrav1.ListCellsResponse, error) {
 	var checker convert.Checker
 	checker.CheckName("platform", request.Platform)
-	position, pageSize, err := parsePageRequest(request)
+	position, pageSize, err := shardclient.ParsePageRequest(request)
 	if err := cmp.Or(checker.Err(), err); err != nil {
 		return nil, err
 	}
 	shard := s.loadView().Platforms[request.Platform]
-	page, err := s.query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, PageSize: pageSize, PageToken: position.Tokens[shard]})
+	page, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, PageSize: pageSize, PageToken: position.Tokens[shard]})
 	if err != nil {
 		return nil, err
 	}
@@ -83,8 +85,8 @@ func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1
 	for _, summary := range page.Cells {
 		response.Cells = append(response.Cells, convert.SummarizeCell(summary, shard, page.Time, false))
 	}
-	position.advance(shard, page)
-	response.NextPageToken, err = position.encode(1)
+	position.RecordPage(shard, page)
+	response.NextPageToken, err = position.Encode(1)
 	return response, err
 }
 
@@ -99,7 +101,7 @@ func (s *fleetService) RestoreCell(ctx context.Context, request *umbrav1.Restore
 func (s *fleetService) setDraining(ctx context.Context, cell string, draining bool) error {
 	_, shard, err := s.findCell(ctx, cell)
 	if err == nil {
-		_, err = s.execute(ctx, shard, newDrainCommand(ctx, cell, draining))
+		_, err = s.shards.Execute(ctx, shard, newDrainCommand(ctx, cell, draining))
 	}
 	return err
 }

@@ -39,8 +39,9 @@ type testCluster struct {
 }
 
 type testNode struct {
-	address string
-	config  Config
+	address  string
+	config   Config
+	injector *fault.Injector
 	// server is nil while the node is stopped.
 	server *Server
 }
@@ -80,9 +81,17 @@ func (c *testCluster) connect() {
 func (c *testCluster) addNode(name string) *testNode {
 	// Outgoing connections use 127.0.0.1, so none takes this port while the node is stopped.
 	listener := require.Value(net.Listen("tcp", "127.0.0.77:0"))
-	node := &testNode{address: listener.Addr().String(), config: Config{
+	injector, reserved := fault.NewInjector(), listener
+	listen := func(network, address string) (net.Listener, error) {
+		if reserved == nil {
+			return injector.ListenNetwork(network, address)
+		}
+		reserved = nil
+		return injector.WrapListener(listener), nil
+	}
+	node := &testNode{address: listener.Addr().String(), injector: injector, config: Config{
 		CredentialsDirectory: filepath.Join(c.directory, name, "credentials"), DataDirectory: filepath.Join(c.directory, name, "data"),
-		Listener: listener, Injector: fault.NewInjector(), Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+		Dial: injector.DialContext, Listen: listen, Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
 	}}
 	c.nodes[name] = node
 	c.t.Cleanup(func() { c.killServer(name) })
@@ -92,7 +101,6 @@ func (c *testCluster) addNode(name string) *testNode {
 func (c *testCluster) startServer(name string) {
 	node := c.nodes[name]
 	node.server = require.Value(Start(node.config))
-	node.config.Listener = nil
 }
 
 func (c *testCluster) killServer(name string) {

@@ -12,9 +12,13 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-const healthPollInterval = 250 * time.Millisecond
+const (
+	healthPollInterval = 250 * time.Millisecond
+	probeInterval      = 250 * time.Millisecond
+)
 
 // checkReadiness fails unless this server's replicas have caught up and it
 // reaches the leader of some shard. One shard without a quorum leaves the
@@ -24,8 +28,8 @@ func (s *Server) checkReadiness() error {
 		return errors.New("the server is stopping")
 	}
 	reachesLeader := false
-	for shard := range s.loadView().shardCount {
-		if !s.shardHealth[shard].isAvailable.Load() {
+	for shard := range s.loadView().ShardCount {
+		if !s.submissions.IsAvailable(shard) {
 			continue
 		}
 		reachesLeader = true
@@ -81,4 +85,23 @@ func (s *healthService) getServingStatus(service string) grpc_health_v1.HealthCh
 		return grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	return grpc_health_v1.HealthCheckResponse_SERVING
+}
+
+// probeShards reads each shard's clock and state. A shard that does not answer delays no other.
+func (s *Server) probeShards(ctx context.Context) {
+	for shard := range s.loadView().ShardCount {
+		if !s.isProbing[shard].CompareAndSwap(false, true) {
+			continue
+		}
+		s.loops.Go(func() {
+			defer s.isProbing[shard].Store(false)
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			result, err := s.shards.Query(ctx, shard, &shardpb.Query{})
+			if err == nil {
+				s.recordLedgerTime(result.Time)
+			}
+			s.submissions.RecordProbe(shard, result)
+		})
+	}
 }

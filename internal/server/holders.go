@@ -35,7 +35,7 @@ type storedObject struct {
 
 // queryObject runs a query for one object. It returns nil if there is none.
 func (s *Server) queryObject(ctx context.Context, shard uint32, query *shardpb.Query) (*storedObject, error) {
-	result, err := s.query(ctx, shard, query)
+	result, err := s.shards.Query(ctx, shard, query)
 	if len(result.GetObjects()) == 0 {
 		return nil, err
 	}
@@ -78,7 +78,7 @@ func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
 // newTransport returns a transport that only dials.
 func (s *Server) newTransport() *checkpoint.Transport {
 	return checkpoint.NewTransport(checkpoint.TransportConfig{Dial: func(ctx context.Context, cell checkpoint.Peer) (net.Conn, error) {
-		raw, err := s.config.Injector.DialContext(ctx, "tcp", cell.Address)
+		raw, err := s.config.Dial(ctx, "tcp", cell.Address)
 		if err != nil {
 			return nil, err
 		}

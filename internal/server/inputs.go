@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -27,13 +28,13 @@ type artifactPin struct {
 
 // pinInputs keeps the artifacts that submissions name until their deadlines. It fills in
 // each input's size, by which the planner reserves storage and staging time, or else the submission's error.
-func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
+func (s *Server) pinInputs(ctx context.Context, submissions []*submission.Entry) {
 	pins := map[artifactName]*artifactPin{}
 	for _, entry := range submissions {
-		for _, input := range entry.submit.Spec.Inputs {
-			name := artifactName{entry.submit.Tenant, input.Artifact}
+		for _, input := range entry.Command.Spec.Inputs {
+			name := artifactName{entry.Command.Tenant, input.Artifact}
 			pins[name] = cmp.Or(pins[name], &artifactPin{})
-			pins[name].until = max(pins[name].until, entry.submit.Spec.Deadline)
+			pins[name].until = max(pins[name].until, entry.Command.Spec.Deadline)
 		}
 	}
 	var calls errgroup.Group
@@ -52,13 +53,13 @@ func (s *Server) pinInputs(ctx context.Context, submissions []*submission) {
 	}
 	_ = calls.Wait() // Each pin holds its own error.
 	for _, entry := range submissions {
-		for _, input := range entry.submit.Spec.Inputs {
-			pin := pins[artifactName{entry.submit.Tenant, input.Artifact}]
-			input.SizeBytes, entry.err = pin.sizeBytes, cmp.Or(entry.err, pin.err)
-			entry.submit.SubmissionDeadline = min(cmp.Or(entry.submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
+		for _, input := range entry.Command.Spec.Inputs {
+			pin := pins[artifactName{entry.Command.Tenant, input.Artifact}]
+			input.SizeBytes, entry.Err = pin.sizeBytes, cmp.Or(entry.Err, pin.err)
+			entry.Command.SubmissionDeadline = min(cmp.Or(entry.Command.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
 		}
-		if isMissingInput(entry.err) {
-			entry.err = s.copyInputSizes(ctx, entry.submit, newInputError(entry.err))
+		if isMissingInput(entry.Err) {
+			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
 		}
 	}
 }
@@ -72,7 +73,7 @@ func isMissingInput(err error) bool {
 // returns missingErr if the request is new.
 func (s *Server) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitCommand, missingErr error) error {
 	key := &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}
-	result, _, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	result, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if status.Code(err) == codes.NotFound {
 		return missingErr
 	}
@@ -118,7 +119,7 @@ func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agent
 	if request.Task == nil || !getCaller(ctx).node.HasCell(request.Cell) {
 		return errDenied
 	}
-	result, _, err := s.queryTask(ctx, request.Task, &shardpb.Query{Kind: &shardpb.Query_Task{Task: request.Task}})
+	result, _, err := s.submissions.QueryTask(ctx, request.Task, &shardpb.Query{Kind: &shardpb.Query_Task{Task: request.Task}})
 	if status.Code(err) == codes.NotFound {
 		return errDenied
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 // newLargeSpec returns a spec with 32 KiB of labels.
@@ -41,7 +42,7 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
 	stalled := c.newCaller("tenant")
 	tasks, token := umbrav1.NewTaskServiceClient(stalled.connection), client.NewTokenOption(stalled.token)
-	request := &umbrav1.ListTasksRequest{PageSize: maxPageSize, Filter: &umbrav1.TaskFilter{}}
+	request := &umbrav1.ListTasksRequest{PageSize: shardclient.MaxPageSize, Filter: &umbrav1.TaskFilter{}}
 	for index := range 100 {
 		request.Filter.RequestIds = append(request.Filter.RequestIds, strconv.Itoa(index))
 		require.Value(tasks.SubmitTask(ctx, &umbrav1.SubmitTaskRequest{RequestId: strconv.Itoa(index), Spec: newLargeSpec()}, token))

@@ -85,11 +85,11 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges.write("umbra_server_certificate_expiry_timestamp_seconds", "Expiry of the server's certificate.", float64(c.credentials.Certificate().NotAfter.Unix()))
 	gauges.write("umbra_api_calls_in_flight", "Unary calls and submission batches in progress.", float64(c.callsInFlight.Load()))
 	gauges.write("umbra_api_peak_submissions_in_progress", "Most submissions of tenants that the server has worked on at once since its start.", float64(c.gate.getPeakCount()))
-	if usage, err := c.fs.GetDiskUsage(c.config.DataDirectory); err == nil {
+	if usage, err := c.config.FS.GetDiskUsage(c.config.DataDirectory); err == nil {
 		gauges.write("umbra_server_disk_available_bytes", "Free space on the file system of the data directory.", float64(usage.AvailBytes))
 	}
-	for shard := range current.shardCount {
-		gauges.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_server_shard_available", "1 if the server's last read of the shard succeeded.", countTrue(c.shardHealth[shard].isAvailable.Load()))
+	for shard := range current.ShardCount {
+		gauges.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_server_shard_available", "1 if the server's last read of the shard succeeded.", countTrue(c.submissions.IsAvailable(shard)))
 	}
 	for shard, group := range c.listLedGroups() {
 		shardGauges := gauges.withLabel("shard", strconv.Itoa(int(shard)))
@@ -109,7 +109,7 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	var stateCounts [umbrav1.CellState_CELL_STATE_QUARANTINED + 1]float64
 	var alarmCount, staleCount, sensorlessCount, duplicatedCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
-	if c.queryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
+	if c.shards.QueryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
 			cell := convert.SummarizeCell(summary, shard, page.Time, false)
 			stateCounts[cell.State]++

@@ -33,7 +33,7 @@ type outputService struct {
 
 // findTaskData returns a task and its object, which is nil if it has no data.
 func (s *Server) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*ledgerpb.Task, *storedObject, error) {
-	result, shard, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	result, shard, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if err != nil {
 		return nil, nil, err
 	}

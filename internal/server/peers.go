@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
@@ -44,7 +45,7 @@ func (p *peerConnections) close() error {
 }
 
 // closeRemoved closes the connections to servers that current does not list.
-func (p *peerConnections) closeRemoved(current *view) {
+func (p *peerConnections) closeRemoved(current *directory.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for key, connection := range p.connections {
@@ -66,7 +67,7 @@ func (s *Server) dialPeer(name string) (grpc.ClientConnInterface, error) {
 	if connection := s.peers.connections[key]; connection != nil {
 		return connection, nil
 	}
-	connection, err := enroll.DialServer(key.address, s.credentials, s.expectServer(name), s.config.Injector.DialContext)
+	connection, err := enroll.DialServer(key.address, s.credentials, s.expectServer(name), s.config.Dial)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +117,7 @@ func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn,
 	if peer == nil {
 		return nil, fmt.Errorf("server %s is not in the directory", name)
 	}
-	tcpConnection, err := s.config.Injector.DialContext(ctx, "tcp", peer.Address)
+	tcpConnection, err := s.config.Dial(ctx, "tcp", peer.Address)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -47,8 +48,8 @@ func (s *Server) scanInputs(ctx context.Context, tenant string) (*inputUsage, er
 	}
 	usage := &inputUsage{deadlines: map[artifactName]int64{}, settledTime: planner.Never}
 	var mutex sync.Mutex
-	return usage, forEachShard(s.loadView().shardCount, func(shard uint32) error {
-		return s.queryEveryPage(ctx, shard, query, func(page *shardpb.QueryResult) {
+	return usage, shardclient.ForEachShard(s.loadView().ShardCount, func(shard uint32) error {
+		return s.shards.QueryEveryPage(ctx, shard, query, func(page *shardpb.QueryResult) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			usage.settledTime = min(usage.settledTime, page.Time-pinClockMargin)
@@ -110,7 +111,7 @@ func (s *Server) lowerLedPins(ctx context.Context) error {
 		if !s.isUpgraded() || !slices.Contains(s.loadView().ArtifactShards, shard) {
 			continue
 		}
-		if err := s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifacts{}}, func(page *shardpb.QueryResult) {
+		if err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Artifacts{}}, func(page *shardpb.QueryResult) {
 			pinned = append(pinned, slices.DeleteFunc(page.Objects, func(artifact *ledgerpb.Object) bool { return artifact.PinnedUntil <= page.Time })...)
 		}); err != nil {
 			return err

@@ -22,7 +22,7 @@ type platformRequest struct {
 
 // locatePlatforms returns a view in which each of platforms has a shard. A
 // platform gets one at its first contact.
-func (s *Server) locatePlatforms(ctx context.Context, platforms []string) (*view, error) {
+func (s *Server) locatePlatforms(ctx context.Context, platforms []string) (*directory.View, error) {
 	current := s.loadView()
 	if !slices.ContainsFunc(platforms, func(platform string) bool { _, isKnown := current.Platforms[platform]; return !isKnown }) {
 		return current, nil
@@ -121,7 +121,7 @@ func (s *clusterService) DrainPlatform(ctx context.Context, request *umbrav1.Dra
 		}
 		commands, response.Cells = append(commands, command), append(response.Cells, cell.Record.Name)
 	}
-	return response, s.executeAll(ctx, shard, commands)
+	return response, s.shards.ExecuteAll(ctx, shard, commands)
 }
 
 func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.RetirePlatformRequest) (*umbrav1.RetirePlatformResponse, error) {
@@ -138,7 +138,7 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 		}
 		commands = append(commands, &ledgerpb.Command{Audit: newOperatorAudit(ctx, "cell "+name), Kind: &ledgerpb.Command_RetireCell{RetireCell: name}})
 	}
-	if err := s.executeAll(ctx, shard, commands); err != nil {
+	if err := s.shards.ExecuteAll(ctx, shard, commands); err != nil {
 		return nil, err
 	}
 	_, err = s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
@@ -160,7 +160,7 @@ func (s *Server) listPlatformCells(ctx context.Context, platform string) (shard 
 	if !isKnown {
 		return 0, nil, status.Errorf(codes.NotFound, "platform %s does not exist", platform)
 	}
-	err = s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: platform}}, func(page *shardpb.QueryResult) {
+	err = s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: platform}}, func(page *shardpb.QueryResult) {
 		cells = append(cells, page.Cells...)
 	})
 	return shard, cells, err

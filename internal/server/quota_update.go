@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -37,23 +36,10 @@ func (s *controlService) UpdateQuota(ctx context.Context, request *serverpb.Upda
 	mergeUpdate := func(stored *ledgerpb.Quota) (*ledgerpb.Quota, error) {
 		return convert.MergeQuota(stored, request.Update)
 	}
-	return &umbrav1.UpdateQuotaResponse{}, s.runPolicyChange(func() error {
+	return &umbrav1.UpdateQuotaResponse{}, s.escrow.RunChange(func() error {
 		if request.Update.GetDefaultQuota() {
-			return s.changeDefaultQuota(ctx, request.Audit, mergeUpdate)
+			return s.escrow.ChangeDefaultQuota(ctx, request.Audit, mergeUpdate)
 		}
-		return s.changeQuota(ctx, request.Audit, request.Update.GetTenant(), mergeUpdate)
+		return s.escrow.ChangeQuota(ctx, request.Audit, request.Update.GetTenant(), mergeUpdate)
 	})
-}
-
-// changeDefaultQuota replaces the default quota with the result of edit, on every shard. The caller holds policyMutex.
-func (s *Server) changeDefaultQuota(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(*ledgerpb.Quota) (*ledgerpb.Quota, error)) error {
-	_, err := s.updatePolicy(ctx, 0, audit, func(stored *ledgerpb.Policy) (policy *ledgerpb.Policy, err error) {
-		policy = proto.CloneOf(stored)
-		policy.DefaultQuota, err = edit(stored.DefaultQuota)
-		return policy, err
-	})
-	if err != nil {
-		return err
-	}
-	return s.copyPolicy(ctx, s.loadView().shardCount)
 }

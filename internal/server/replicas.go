@@ -42,7 +42,7 @@ func (s *Server) openReplicas() error {
 			}
 		}
 		if _, err := os.Stat(path); err == nil || slices.Contains(layout.Replicas, s.name) {
-			if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.fs, IsUpgraded: s.isUpgraded, FeedBytes: s.config.FeedBytes, Logger: s.logger}); err != nil {
+			if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, FeedBytes: s.config.FeedBytes, Logger: s.logger}); err != nil {
 				return err
 			}
 		}
@@ -101,7 +101,7 @@ func (r *reconciler) reconcileShard(ctx context.Context, shardID uint32) error {
 		return r.deleteIfRemoved(ctx, shardID)
 	case !isConverged(groupStatus, layout):
 		return r.changeMembership(ctx, shardID, replica.Group())
-	case current.shardCount > 1:
+	case current.ShardCount > 1:
 		return r.yieldToPreferredLeader(ctx, shardID, replica.Group(), layout.Replicas[0])
 	}
 	return nil
@@ -218,3 +218,6 @@ func (s *Server) listLedGroups() map[uint32]*consensus.Group {
 	maps.DeleteFunc(groups, func(_ uint32, group *consensus.Group) bool { return !group.Status().Ready })
 	return groups
 }
+
+// leadsFirstShard reports whether this server leads shard 0, and so runs the cluster's background work.
+func (s *Server) leadsFirstShard() bool { return s.listLedGroups()[0] != nil }

@@ -102,7 +102,7 @@ func TestRestoreReconcilesSurvivingAndBackedUpDirectories(t *testing.T) {
 	}
 	c.waitUntilConverged()
 	require.WaitUntil(t, "the server with the backup's directory refuses the revoked token", func() bool {
-		return c.nodes["s0"].server.loadView().isTokenRevoked(revoked.Info.Id, 0)
+		return c.nodes["s0"].isTokenRevoked(server.loadView(), revoked.Info.Id, 0)
 	})
 }
 

@@ -25,7 +25,7 @@ type renewalLog struct {
 }
 
 // record notes a check. isCurrent means that the node's credentials agree with current.
-func (l *renewalLog) record(node pki.Identity, current *view, isCurrent bool) {
+func (l *renewalLog) record(node pki.Identity, current *directory.View, isCurrent bool) {
 	renewal := &serverpb.Renewal{Node: node.String(), Cells: node.Cells}
 	if isCurrent {
 		renewal.CurrentAtRevision = current.Revision
@@ -130,7 +130,7 @@ func (s *Server) checkNodesAreCurrent(ctx context.Context, current directory.Dir
 		isCurrent[pki.Identity{Role: pki.RoleServer, Name: server.Name}.String()] = false
 	}
 	for shard := range current.CountReadyShards() {
-		if err := s.queryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
+		if err := s.shards.QueryEveryPage(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
 			for _, cell := range page.Cells {
 				if cell.Record.Agent != nil {
 					isCurrent["cell/"+cell.Record.Name] = false

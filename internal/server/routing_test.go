@@ -186,7 +186,7 @@ func TestSubmitStreamLeavesAnIsolatedLeader(t *testing.T) {
 		stream.Submit(&client.Submission{Request: newNumberedRequest(index)})
 		requireCode(t, codes.OK, (<-results).Err)
 		if index == 0 {
-			c.nodes[c.waitForLeader(0)].config.Injector.SetState(fault.State{BlockInbound: true, BlockOutbound: true})
+			c.nodes[c.waitForLeader(0)].injector.SetState(fault.State{BlockInbound: true, BlockOutbound: true})
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -32,11 +33,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
-	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 const (
@@ -53,14 +56,28 @@ type Config struct {
 	DataDirectory        string
 	// ListenAddress defaults to the server's address in the directory.
 	ListenAddress string
-	// Listener, if set, replaces ListenAddress.
-	Listener net.Listener
 	// FeedBytes bounds each shard's change feed, from which watches resume. The default is store.DefaultFeedBytes.
 	FeedBytes int64
-	// Injector, if set, injects faults into connections, the clock and the disk.
-	Injector *fault.Injector
+	// Dial, Listen, Now and FS replace the system's network, wall clock and file system. Each is optional.
+	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
+	Listen func(network, address string) (net.Listener, error)
+	Now    func() time.Time
+	FS     vfs.FS
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+}
+
+func (c *Config) setDefaults() {
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	if c.Dial == nil {
+		c.Dial = new(net.Dialer).DialContext
+	}
+	if c.Listen == nil {
+		c.Listen = net.Listen
+	}
+	if c.Now == nil {
+		c.Now = time.Now
+	}
 }
 
 // Server is a running server.
@@ -69,7 +86,6 @@ type Server struct {
 	name        string
 	logger      *slog.Logger
 	startedAt   time.Time
-	fs          vfs.FS
 	dataLock    io.Closer
 	credentials *pki.Credentials
 	verifier    *auth.Verifier
@@ -80,15 +96,16 @@ type Server struct {
 	metrics     *metrics
 	peers       peerConnections
 	renewals    renewalLog
-	shardHealth [directory.MaxShards]shardHealth
+	shards      shardclient.Client
+	submissions *submission.Router
+	escrow      *quota.Escrow
+	isProbing   [directory.MaxShards]atomic.Bool
 	// ledgerClockOffset is the ledger's time less the milliseconds since startedAt.
 	ledgerClockOffset atomic.Int64
 
-	currentView atomic.Pointer[view]
+	currentView atomic.Pointer[directory.View]
 	// adoptionMutex orders the replacements of currentView and of the credentials.
 	adoptionMutex sync.Mutex
-	// policyMutex orders the writes of policies and quota shares, which the leader of shard 0 makes.
-	policyMutex sync.Mutex
 	// platformRequests queues the platforms that wait for a shard.
 	platformRequests chan platformRequest
 
@@ -118,29 +135,30 @@ func Start(config Config) (*Server, error) {
 	})
 	s.registerServices()
 	s.registerPages()
-	if err = s.openReplicas(); err == nil && s.listener == nil {
-		s.listener, err = net.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
+	if err = s.openReplicas(); err == nil {
+		s.listener, err = s.config.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	s.loops.Go(func() { s.gateway.Serve(config.Injector.WrapListener(s.listener)) })
+	s.loops.Go(func() { s.gateway.Serve(s.listener) })
 	s.loops.Go(s.assignPlatforms)
 	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
-	s.startLoop(directoryRefreshInterval, (&slotMover{Server: s}).copyRequestIDs)
+	s.startLoop(directoryRefreshInterval, (&submission.SlotMover{Router: s.submissions, IsLeader: s.leadsFirstShard, EndMove: s.endSlotMove, Logger: s.logger}).CopyRequestIDs)
 	s.startLoop(directoryRefreshInterval, s.upgradeCluster)
 	s.startLoop(pinSweepInterval, s.sweepPins)
 	s.startLoop(tokenSweepInterval, s.sweepTokens)
-	s.startLoop(policyInterval, (&escrowBalancer{Server: s}).reconcileShards)
+	s.startLoop(quota.RoundInterval, s.escrow.ReconcileShards)
 	s.logger.Info("server started", "address", s.listener.Addr().String(), "shards", s.router.ListShards())
 	return s, nil
 }
 
 // open returns a server that has its data directory locked, and neither replicas nor a gateway.
 func open(config Config) (*Server, error) {
+	config.setDefaults()
 	credentials, err := pki.LoadCredentials(config.CredentialsDirectory)
 	if err != nil {
 		return nil, err
@@ -161,20 +179,19 @@ func open(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		config: config, name: identity.Name, credentials: credentials, dataLock: dataLock, listener: config.Listener,
+		config: config, name: identity.Name, credentials: credentials, dataLock: dataLock,
 		logger:            cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
 		startedAt:         time.Now(),
-		fs:                config.Injector.WrapFS(vfs.Default),
 		publisherWarnings: rate.Sometimes{Interval: time.Minute},
 		platformRequests:  make(chan platformRequest),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.ledgerClockOffset.Store(config.Injector.Now().UnixMilli())
-	s.currentView.Store(newView(stored))
+	s.ledgerClockOffset.Store(config.Now().UnixMilli())
+	s.currentView.Store(directory.NewView(stored))
 	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
 	s.metrics = newMetrics(s)
 	s.host = consensus.NewHost(consensus.HostConfig{
-		Name: s.name, Dial: s.dialRaftConnection, FS: s.fs, WallClock: config.Injector.Now, Logger: s.logger,
+		Name: s.name, Dial: s.dialRaftConnection, FS: s.config.FS, WallClock: config.Now, Logger: s.logger,
 	})
 	s.router = router.New(router.Config{
 		Name:              s.name,
@@ -186,6 +203,12 @@ func open(config Config) (*Server, error) {
 		Metrics:           s.metrics.registry,
 		Logger:            s.logger,
 	})
+	s.shards = shardclient.Client{Transport: s.router}
+	s.submissions = &submission.Router{
+		Shards: s.shards, LoadView: s.loadView, RefreshDirectory: s.refreshDirectory,
+		OnDecision: s.metrics.recordDecision, DrawIndex: rand.IntN, ForEach: shardclient.ForEachShard,
+	}
+	s.escrow = &quota.Escrow{Shards: s.shards, LoadView: s.loadView, ReadDirectory: s.readDirectory, IsLeader: s.leadsFirstShard, Logger: s.logger}
 	return s, nil
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
-	"pgregory.net/rapid"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
@@ -15,6 +14,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -221,7 +221,7 @@ func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2", "p1"}}, []uint32{0}},
 		{&ledgerpb.Spec{StateBytes: 1, Platforms: []string{"p2"}}, []uint32{1}},
 	} {
-		if actual := server.loadView().listEligibleShards(test.spec); !slices.Equal(actual, test.expected) {
+		if actual := submission.ListEligibleShards(server.loadView(), test.spec); !slices.Equal(actual, test.expected) {
 			t.Errorf("spec %v: eligible shards = %v, expected %v", test.spec, actual, test.expected)
 		}
 	}
@@ -234,31 +234,4 @@ func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 			}
 		}
 	}
-}
-
-// Tasks may take any of a shard's share between the two steps, and each step may reach only some shards.
-func TestEscrowNeverPromisesMoreThanTheTotal(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		total := &ledgerpb.Quota{RunningPower: rapid.Int64Range(1, 10_000).Draw(t, "total")}
-		accounts := make([]account, rapid.IntRange(2, 6).Draw(t, "shard count"))
-		for shard := range accounts {
-			accounts[shard] = account{share: &ledgerpb.Quota{RunningPower: 1}, held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
-		}
-		for step := range 12 {
-			var promised int64
-			for shard, share := range computeShares(total, accounts, step%2 == 1) {
-				account := &accounts[shard]
-				if rapid.Bool().Draw(t, "applied") {
-					account.share = share
-				}
-				account.held.RunningPower = rapid.Int64Range(0, max(account.held.RunningPower, account.share.RunningPower)).Draw(t, "held")
-				account.waiting.RunningPower = rapid.Int64Range(0, 5000).Draw(t, "waiting")
-				promised += max(account.share.RunningPower, account.held.RunningPower)
-			}
-			// Each shard's share is at least 1 mW.
-			if promised > total.RunningPower+int64(len(accounts)) {
-				t.Fatalf("shards may hold %d, and the total is %d", promised, total.RunningPower)
-			}
-		}
-	})
 }

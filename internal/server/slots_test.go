@@ -159,7 +159,7 @@ func TestCallsImportTheirRequestIDsDuringAMove(t *testing.T) {
 	server := c.nodes["s1"].server
 	moving := server.loadView().Edit()
 	moving.RebalanceSlots()
-	server.currentView.Store(newView(moving))
+	server.currentView.Store(directory.NewView(moving))
 	direct, token := umbrav1.NewTaskServiceClient(c.operator.Connection(1)), client.NewTokenOption(c.config.OperatorToken)
 	for index, request := range requests {
 		if request.Tenant = testTenant; index%3 == 0 {
@@ -191,10 +191,10 @@ func TestShardWithoutAgentsGetsNoOverflow(t *testing.T) {
 	c.publishCells("p0", "p1")
 	c.addShard(1, nil, "p2", "p3")
 	server := c.nodes["s0"].server
-	require.WaitUntil(t, "shard 1 has been probed", server.shardHealth[1].isAvailable.Load)
+	require.WaitUntil(t, "shard 1 has been probed", func() bool { return server.submissions.IsAvailable(1) })
 	require.Value(c.tenant.Submit(t.Context(), "waiting", newTestSpec(10)))
 	key := &ledgerpb.TaskKey{Tenant: testTenant, RequestId: "waiting"}
-	if _, owner, err := server.queryTask(t.Context(), key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}); err != nil || owner != 0 {
+	if _, owner, err := server.submissions.QueryTask(t.Context(), key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}}); err != nil || owner != 0 {
 		t.Errorf("owner = shard %d with error %v, expected the home, shard 0", owner, err)
 	}
 }
@@ -208,10 +208,8 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 	server := c.nodes["s0"].server
 	// Each shard must be offered as an overflow, although neither has agents.
 	for shard := range 2 {
-		health := &server.shardHealth[shard]
-		require.WaitUntil(t, "the probes have stopped", func() bool { return health.isProbing.CompareAndSwap(false, true) })
-		health.isAvailable.Store(true)
-		health.hasSchedulableCell.Store(true)
+		require.WaitUntil(t, "the probes have stopped", func() bool { return server.isProbing[shard].CompareAndSwap(false, true) })
+		server.submissions.RecordProbe(uint32(shard), &shardpb.QueryResult{HasSchedulableCell: true})
 	}
 	var requests []*umbrav1.SubmitTaskRequest
 	for round, platforms := range [][]string{nil, {"p4", "p5", "p6", "p7", "p8", "p9"}} {
@@ -219,7 +217,7 @@ func TestOwnerOfAnInterruptedRequestSurvivesMovesInBothDirections(t *testing.T) 
 			request := &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprintf("round-%d-%d", round, index), Spec: newTestSpec(10)}
 			current := server.loadView()
 			home := current.FindHomes(testTenant, request.RequestId).Current
-			require.Value(server.execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
+			require.Value(server.shards.Execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: &ledgerpb.SubmitCommand{
 				Tenant: testTenant, RequestId: request.RequestId, Spec: require.Value(convert.ToLedgerSpec(request.Spec)),
 				ForwardTo: new(1 - home), SlotTableVersion: current.SlotTableVersion,
 			}}}))

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -20,7 +21,7 @@ type taskService struct {
 	*Server
 }
 
-// PlanTask asks the least pressed eligible shard, since a plan has no request ID and so no home.
+// PlanTask asks an eligible shard with a low deferral rate, since a plan has no request ID and so no home.
 func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskRequest) (*umbrav1.PlanTaskResponse, error) {
 	tenant, err := getCaller(ctx).resolveTenant(request.Tenant)
 	if err != nil {
@@ -34,21 +35,21 @@ func (s *taskService) PlanTask(ctx context.Context, request *umbrav1.PlanTaskReq
 		return nil, err
 	}
 	var shard uint32
-	if eligible := s.loadView().listEligibleShards(spec); len(eligible) > 0 {
-		shard, _ = s.selectShard(eligible)
+	if eligible := submission.ListEligibleShards(s.loadView(), spec); len(eligible) > 0 {
+		shard, _ = s.submissions.SelectShard(eligible)
 	}
-	result, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
+	result, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Plan{Plan: &ledgerpb.SubmitCommand{Tenant: tenant, Spec: spec}}})
 	if err != nil {
 		return nil, err
 	}
-	return &umbrav1.PlanTaskResponse{Decision: convertOutlook(result.Task), Reservation: convert.ToAPISegments(result.Task.Reservation)}, nil
+	return &umbrav1.PlanTaskResponse{Decision: convertUncommittedDecision(result.Task), Reservation: convert.ToAPISegments(result.Task.Reservation)}, nil
 }
 
-// convertOutlook converts a decision that was never committed, and so has no version.
-func convertOutlook(task *ledgerpb.Task) *umbrav1.Decision {
-	outlook := convert.ToAPIDecision(task.Decision)
-	outlook.Version = 0
-	return outlook
+// convertUncommittedDecision converts a decision that was never committed, and so has no version.
+func convertUncommittedDecision(task *ledgerpb.Task) *umbrav1.Decision {
+	decision := convert.ToAPIDecision(task.Decision)
+	decision.Version = 0
+	return decision
 }
 
 func (s *taskService) GetTask(ctx context.Context, request *umbrav1.GetTaskRequest) (*umbrav1.GetTaskResponse, error) {
@@ -56,7 +57,7 @@ func (s *taskService) GetTask(ctx context.Context, request *umbrav1.GetTaskReque
 	if err != nil {
 		return nil, err
 	}
-	result, _, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	result, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if err != nil {
 		return nil, err
 	}
@@ -69,20 +70,20 @@ func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainT
 	if err != nil {
 		return nil, err
 	}
-	committed, shard, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	committed, shard, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if err != nil {
 		return nil, err
 	}
-	response := &umbrav1.ExplainTaskResponse{Outlook: convertOutlook(committed.Tasks[0])}
+	response := &umbrav1.ExplainTaskResponse{Outlook: convertUncommittedDecision(committed.Tasks[0])}
 	response.Task, err = s.convertTask(getCaller(ctx), committed.Tasks[0], committed.Time)
 	if err != nil || ledger.IsFinished(committed.Tasks[0]) {
 		return response, err
 	}
-	prospective, err := s.execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: key}})
+	prospective, err := s.shards.Execute(ctx, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: key}})
 	if err != nil {
 		return nil, err
 	}
-	response.Outlook = convertOutlook(prospective.Task)
+	response.Outlook = convertUncommittedDecision(prospective.Task)
 	return response, nil
 }
 
@@ -92,7 +93,7 @@ func (s *taskService) CancelTask(ctx context.Context, request *umbrav1.CancelTas
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.executeOnTask(ctx, key, &ledgerpb.Command{Audit: origin.newAuditRecord(describeTask(key)), Kind: &ledgerpb.Command_Cancel{Cancel: key}})
+	result, err := s.submissions.ExecuteOnTask(ctx, key, newTaskCall(ctx, key), &ledgerpb.Command{Audit: origin.newAuditRecord(describeTask(key)), Kind: &ledgerpb.Command_Cancel{Cancel: key}})
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +111,7 @@ func (s *taskService) ApproveTask(ctx context.Context, request *umbrav1.ApproveT
 	if !request.Approved {
 		audit.Action = "DenyTask"
 	}
-	result, err := s.executeOnTask(ctx, key, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: key, Approved: request.Approved}}})
+	result, err := s.submissions.ExecuteOnTask(ctx, key, newTaskCall(ctx, key), &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: key, Approved: request.Approved}}})
 	if err != nil && !hasVerdict(result.GetTask(), request.Approved) {
 		return nil, err
 	}
@@ -136,7 +137,7 @@ func (s *taskService) ListDecisions(ctx context.Context, request *umbrav1.ListDe
 	if err != nil {
 		return nil, err
 	}
-	result, _, err := s.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Decisions{Decisions: key}})
+	result, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Decisions{Decisions: key}})
 	if err != nil {
 		return nil, err
 	}
@@ -155,7 +156,7 @@ func (s *taskService) ListTasks(ctx context.Context, request *umbrav1.ListTasksR
 	response := &umbrav1.ListTasksResponse{}
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: filter}}
 	var conversionErr error
-	response.NextPageToken, err = s.concatenatePages(ctx, query, request, func(page *shardpb.QueryResult) int {
+	response.NextPageToken, err = s.shards.ConcatenatePages(ctx, s.loadView().ShardCount, query, request, func(page *shardpb.QueryResult) int {
 		for _, task := range page.Tasks {
 			converted, err := s.convertTask(getCaller(ctx), task, page.Time)
 			response.Tasks, conversionErr = append(response.Tasks, converted), cmp.Or(conversionErr, err)

@@ -9,9 +9,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 // publicationsPerCommand bounds the time for which one command holds a shard's planner.
@@ -63,8 +65,8 @@ func (c *caller) getPublisherName() string {
 }
 
 // publishToKnownPlatforms returns the publications whose platform has no shard in current.
-func (s *Server) publishToKnownPlatforms(ctx context.Context, current *view, publications []*ledgerpb.Publication) (unknown []*ledgerpb.Publication, err error) {
-	byShard := make([][]*ledgerpb.Publication, current.shardCount)
+func (s *Server) publishToKnownPlatforms(ctx context.Context, current *directory.View, publications []*ledgerpb.Publication) (unknown []*ledgerpb.Publication, err error) {
+	byShard := make([][]*ledgerpb.Publication, current.ShardCount)
 	for _, publication := range publications {
 		if shard, isKnown := current.Platforms[publication.Platform]; isKnown {
 			byShard[shard] = append(byShard[shard], publication)
@@ -72,12 +74,12 @@ func (s *Server) publishToKnownPlatforms(ctx context.Context, current *view, pub
 			unknown = append(unknown, publication)
 		}
 	}
-	return unknown, forEachShard(current.shardCount, func(shard uint32) error {
+	return unknown, shardclient.ForEachShard(current.ShardCount, func(shard uint32) error {
 		var commands []*ledgerpb.Command
 		for chunk := range slices.Chunk(byShard[shard], publicationsPerCommand) {
 			commands = append(commands, &ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: chunk}}})
 		}
-		err := s.executeAll(ctx, shard, commands)
+		err := s.shards.ExecuteAll(ctx, shard, commands)
 		if status.Code(err) == codes.PermissionDenied {
 			s.publisherWarnings.Do(func() { s.logger.Warn("publication refused", "error", err) })
 		}

@@ -11,7 +11,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -26,13 +28,13 @@ type tenantService struct {
 func (s *tenantService) SetQuota(ctx context.Context, request *umbrav1.SetQuotaRequest) (*umbrav1.SetQuotaResponse, error) {
 	var checker convert.Checker
 	checker.CheckIdentifier("tenant", request.Tenant)
-	quota := checker.ConvertQuota("quota", request.Tenant, request.Quota)
+	total := checker.ConvertQuota("quota", request.Tenant, request.Quota)
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
 	audit := newOperatorAudit(ctx, strconv.Quote(request.Tenant))
-	audit.Target += " " + protojson.MarshalOptions{}.Format(convert.ToAPIQuota(quota))
-	_, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Quota: quota})
+	audit.Target += " " + protojson.MarshalOptions{}.Format(convert.ToAPIQuota(total))
+	_, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{Audit: audit, Quota: total})
 	return &umbrav1.SetQuotaResponse{}, err
 }
 
@@ -41,19 +43,19 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 	if err != nil {
 		return nil, err
 	}
-	own, ownErr := s.readTotalQuota(ctx, tenant)
-	policy, policyErr := s.readPolicy(ctx, 0)
-	accounts, accountErr := s.readAccounts(ctx, tenant, s.loadView().shardCount)
+	own, ownErr := s.escrow.ReadTotalQuota(ctx, tenant)
+	policy, policyErr := s.shards.ReadPolicy(ctx, 0)
+	accounts, accountErr := s.escrow.ReadAccounts(ctx, tenant, s.loadView().ShardCount)
 	if err := cmp.Or(ownErr, policyErr, accountErr); err != nil {
 		return nil, err
 	}
-	quota := planner.AddQuotaDefaults(own, policy)
+	total := planner.AddQuotaDefaults(own, policy)
 	held, usage := &ledgerpb.Quota{}, &umbrav1.Usage{Tenant: tenant}
 	for _, account := range accounts {
-		addAmounts(held, account.held)
-		addUsage(usage, account.usage)
+		quota.AddAmounts(held, account.Held)
+		addUsage(usage, account.Usage)
 	}
-	limit, load := convert.ToAPIQuota(quota), convert.ToAPIQuota(held)
+	limit, load := convert.ToAPIQuota(total), convert.ToAPIQuota(held)
 	return &umbrav1.GetTenantResponse{
 		Tenant: tenant, Quota: limit, Usage: usage,
 		Load: &umbrav1.Load{
@@ -79,19 +81,19 @@ func computeRemaining[T int64 | float64](limit, load T) *T {
 }
 
 func (s *tenantService) ListUsage(ctx context.Context, request *umbrav1.ListUsageRequest) (*umbrav1.ListUsageResponse, error) {
-	parts, nextPageToken, err := mergePages(ctx, s.Server, &shardpb.Query{Kind: &shardpb.Query_Usage{}}, request,
-		func(_ uint32, page *shardpb.QueryResult) (parts []keyed[*storepb.Usage]) {
+	parts, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Usage{}}, request,
+		func(_ uint32, page *shardpb.QueryResult) (parts []shardclient.Keyed[*storepb.Usage]) {
 			for _, usage := range page.Usage {
-				parts = append(parts, keyed[*storepb.Usage]{usage.Tenant, usage})
+				parts = append(parts, shardclient.Keyed[*storepb.Usage]{Key: usage.Tenant, Item: usage})
 			}
 			return parts
 		})
 	response := &umbrav1.ListUsageResponse{NextPageToken: nextPageToken}
 	for index, part := range parts {
-		if index == 0 || part.key != parts[index-1].key {
-			response.Usage = append(response.Usage, &umbrav1.Usage{Tenant: part.key})
+		if index == 0 || part.Key != parts[index-1].Key {
+			response.Usage = append(response.Usage, &umbrav1.Usage{Tenant: part.Key})
 		}
-		addUsage(response.Usage[len(response.Usage)-1], part.item)
+		addUsage(response.Usage[len(response.Usage)-1], part.Item)
 	}
 	return response, err
 }

@@ -9,6 +9,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 func (s *Server) sweepTokens(ctx context.Context) {
-	if s.listLedGroups()[0] == nil {
+	if !s.leadsFirstShard() {
 		return
 	}
 	if err := s.deleteExpiredTokens(ctx, s.readLedgerTime().Add(-expiredTokenRetention)); err != nil {
@@ -29,7 +30,7 @@ func (s *Server) sweepTokens(ctx context.Context) {
 // deleteExpiredTokens deletes the records of the tokens that expired before limitTime.
 func (s *Server) deleteExpiredTokens(ctx context.Context, limitTime time.Time) error {
 	for _, firstCharacter := range tokenIDAlphabet {
-		settings, err := s.listSettings(ctx, tokenKeyPrefix+string(firstCharacter))
+		settings, err := s.shards.ListSettings(ctx, tokenKeyPrefix+string(firstCharacter))
 		if err != nil {
 			return err
 		}
@@ -40,8 +41,8 @@ func (s *Server) deleteExpiredTokens(ctx context.Context, limitTime time.Time) e
 				deletions = append(deletions, &ledgerpb.Setting{Key: setting.Key, Revision: setting.Revision})
 			}
 		}
-		for chunk := range slices.Chunk(deletions, maxPageSize) {
-			if _, err := s.putSettings(ctx, 0, nil, chunk...); err != nil {
+		for chunk := range slices.Chunk(deletions, shardclient.MaxPageSize) {
+			if _, err := s.shards.PutSettings(ctx, 0, nil, chunk...); err != nil {
 				return err
 			}
 		}

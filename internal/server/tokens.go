@@ -20,6 +20,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 const (
@@ -60,7 +61,7 @@ func describeToken(claims *auth.Claims) *umbrav1.TokenInfo {
 func (s *tokenService) addStatus(info *umbrav1.TokenInfo) *umbrav1.TokenInfo {
 	current := s.loadView()
 	isExpired := info.ExpiresAt != nil && !s.readLedgerTime().Before(info.ExpiresAt.AsTime())
-	info.Revoked = current.isTokenRevoked(info.Id, info.KeyGeneration)
+	info.Revoked = isTokenRevoked(current, info.Id, info.KeyGeneration)
 	info.Retiring = !info.Revoked && !isExpired && info.KeyGeneration < current.TokenKeyGeneration
 	return info
 }
@@ -111,7 +112,7 @@ func (s *tokenService) issueToken(ctx context.Context, claims *auth.Claims) (*um
 	claims.KeyGeneration = current.TokenKeyGeneration
 	info := describeToken(claims)
 	audit := getCaller(ctx).newAuditRecord(string(claims.Role) + " " + claims.Subject + ", token " + claims.ID)
-	if err := s.updateSetting(ctx, audit, tokenKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
+	if err := s.shards.UpdateSetting(ctx, 0, audit, tokenKeyPrefix+claims.ID, func(value []byte) ([]byte, error) {
 		if len(value) == 0 {
 			return proto.Marshal(info)
 		}
@@ -136,11 +137,11 @@ func (s *tokenService) ListTokens(ctx context.Context, request *umbrav1.ListToke
 	}
 	response := &umbrav1.ListTokensResponse{}
 	for ; index < len(tokenIDAlphabet); index++ {
-		if len(response.Tokens) >= maxPageSize {
+		if len(response.Tokens) >= shardclient.MaxPageSize {
 			response.NextPageToken = tokenIDAlphabet[index : index+1]
 			break
 		}
-		settings, err := s.listSettings(ctx, tokenKeyPrefix+tokenIDAlphabet[index:index+1])
+		settings, err := s.shards.ListSettings(ctx, tokenKeyPrefix+tokenIDAlphabet[index:index+1])
 		if err != nil {
 			return nil, err
 		}
@@ -199,13 +200,13 @@ func (s *tokenService) readTokenExpiry(ctx context.Context, id string, isForced 
 	if !tokenIDPattern.MatchString(id) {
 		return 0, status.Errorf(codes.InvalidArgument, "id is %.40q, expected the 16 characters of a token's ID", id)
 	}
-	setting, err := s.readSetting(ctx, tokenKeyPrefix+id)
+	setting, err := s.shards.ReadSetting(ctx, 0, tokenKeyPrefix+id)
 	info := &umbrav1.TokenInfo{}
 	if err := cmp.Or(err, proto.Unmarshal(setting.Value, info)); err != nil {
 		return 0, err
 	}
 	if setting.Revision == 0 && !isForced && id != getCaller(ctx).claims.ID {
-		if join, err := s.readSetting(ctx, joinKeyPrefix+id); join.Revision == 0 {
+		if join, err := s.shards.ReadSetting(ctx, 0, joinKeyPrefix+id); join.Revision == 0 {
 			return 0, cmp.Or(err, status.Errorf(codes.NotFound, "the cluster has not recorded a token %s; force the revocation if it was issued offline", id))
 		}
 	}

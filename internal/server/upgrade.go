@@ -9,7 +9,7 @@ import (
 
 // upgradeCluster raises the directory's version once every server knows the new one. The leader of shard 0 does that.
 func (s *Server) upgradeCluster(ctx context.Context) {
-	if s.isUpgraded() || s.listLedGroups()[0] == nil {
+	if s.isUpgraded() || !s.leadsFirstShard() {
 		return
 	}
 	// A server that joins meanwhile makes the commit conflict, which repeats the check.

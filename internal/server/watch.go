@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -41,7 +42,7 @@ type watcher struct {
 
 func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
 	ctx := stream.Context()
-	w := &watcher{Server: s.Server, request: request, stream: stream, sequences: make([]uint64, s.loadView().shardCount)}
+	w := &watcher{Server: s.Server, request: request, stream: stream, sequences: make([]uint64, s.loadView().ShardCount)}
 	if w.filter, err = resolveFilter(ctx, request.Filter); err != nil {
 		return err
 	}
@@ -71,7 +72,7 @@ func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc
 func (w *watcher) selectShards(ctx context.Context) (shards []uint32, err error) {
 	if len(w.sequences) > 1 && w.filter.Tenant != "" && len(w.filter.RequestIds) == 1 && !w.request.IncludeCells {
 		key := &ledgerpb.TaskKey{Tenant: w.filter.Tenant, RequestId: w.filter.RequestIds[0]}
-		_, owner, err := w.queryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+		_, owner, err := w.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 		if err == nil && int(owner) >= len(w.sequences) {
 			err = errResumeWatch
 		}
@@ -88,11 +89,11 @@ func (w *watcher) selectShards(ctx context.Context) (shards []uint32, err error)
 var errResumeWatch = status.Error(codes.Unavailable, "the server is stopping or a shard was added; resume from the cursor")
 
 func (w *watcher) startAtPresent(ctx context.Context, shards []uint32) error {
-	if err := forEachShard(uint32(len(w.sequences)), func(shard uint32) error {
+	if err := shardclient.ForEachShard(uint32(len(w.sequences)), func(shard uint32) error {
 		if w.sequences[shard] = unwatchedSequence; !slices.Contains(shards, shard) {
 			return nil
 		}
-		result, err := w.query(ctx, shard, &shardpb.Query{})
+		result, err := w.shards.Query(ctx, shard, &shardpb.Query{})
 		w.sequences[shard] = result.GetSequence()
 		return err
 	}); err != nil {
@@ -127,7 +128,7 @@ func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32
 			sendErr = w.sendResult(shard, result)
 			return sendErr
 		})
-		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.shardHealth[other].isAvailable.Load() })
+		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.submissions.IsAvailable(uint32(other)) })
 		if sendErr != nil || status.Code(err) != codes.Unavailable || !isOtherAvailable || !wait.Sleep(ctx, probeInterval) {
 			return err
 		}
@@ -147,13 +148,13 @@ func (w *watcher) sendResult(shard uint32, result *shardpb.WatchResult) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.isDraining.Load() || int(w.loadView().shardCount) > len(w.sequences) {
+	if w.isDraining.Load() || int(w.loadView().ShardCount) > len(w.sequences) {
 		return errResumeWatch
 	}
 	w.sequences[shard] = result.Sequence
 	response := newWatchResponse(commits, w.sequences)
 	for other, sequence := range w.sequences {
-		if uint32(other) != shard && sequence != unwatchedSequence && !w.shardHealth[other].isAvailable.Load() {
+		if uint32(other) != shard && sequence != unwatchedSequence && !w.submissions.IsAvailable(uint32(other)) {
 			response.UnavailableShards = append(response.UnavailableShards, uint32(other))
 		}
 	}

@@ -1,4 +1,4 @@
-package server
+package shardclient
 
 import (
 	"cmp"
@@ -15,30 +15,32 @@ import (
 
 const (
 	defaultPageSize = 100
-	maxPageSize     = 1000
+	// MaxPageSize is the largest page of any listing.
+	MaxPageSize = 1000
 	// maxPageBytes is the size at which a page takes no further shard.
 	maxPageBytes = 2 << 20
 )
 
-// pageRequest is a request message of a paged method.
-type pageRequest interface {
+// PageRequest is a request message of a paged method.
+type PageRequest interface {
 	GetPageSize() int32
 	GetPageToken() string
 }
 
-// pagePosition is the content of a page token. The zero value is the first page.
-type pagePosition struct {
+// PagePosition is the content of a page token. The zero value is the first page.
+type PagePosition struct {
 	// Tokens holds the token of the next page of each shard that has been started.
 	Tokens map[uint32][]byte `json:"t,omitempty"`
 	// Finished lists the shards that have no further page.
 	Finished []uint32 `json:"f,omitempty"`
-	// LastKey is the key of the last item that mergePages returned.
+	// LastKey is the key of the last item that MergePages returned.
 	LastKey []byte `json:"k,omitempty"`
 }
 
-func parsePageRequest(request pageRequest) (position pagePosition, pageSize int32, err error) {
+// ParsePageRequest validates request, and returns its position and its page size.
+func ParsePageRequest(request PageRequest) (position PagePosition, pageSize int32, err error) {
 	if request.GetPageSize() < 0 {
-		return position, 0, status.Errorf(codes.InvalidArgument, "page_size is %d, expected 0 to %d", request.GetPageSize(), maxPageSize)
+		return position, 0, status.Errorf(codes.InvalidArgument, "page_size is %d, expected 0 to %d", request.GetPageSize(), MaxPageSize)
 	}
 	if token := request.GetPageToken(); token != "" {
 		data, err := base64.RawURLEncoding.DecodeString(token)
@@ -49,19 +51,20 @@ func parsePageRequest(request pageRequest) (position pagePosition, pageSize int3
 	if position.Tokens == nil {
 		position.Tokens = map[uint32][]byte{}
 	}
-	return position, min(cmp.Or(request.GetPageSize(), defaultPageSize), maxPageSize), nil
+	return position, min(cmp.Or(request.GetPageSize(), defaultPageSize), MaxPageSize), nil
 }
 
-// advance moves shard past page.
-func (p *pagePosition) advance(shard uint32, page *shardpb.QueryResult) {
-	if p.Tokens[shard] = page.NextPageToken; len(page.NextPageToken) == 0 {
+// RecordPage moves shard past page.
+func (p *PagePosition) RecordPage(shard uint32, page *shardpb.QueryResult) {
+	p.Tokens[shard] = page.NextPageToken
+	if len(page.NextPageToken) == 0 {
 		delete(p.Tokens, shard)
 		p.Finished = append(p.Finished, shard)
 	}
 }
 
-// encode returns the page token, which is empty once every shard is finished.
-func (p *pagePosition) encode(shardCount uint32) (string, error) {
+// Encode returns the page token, which is empty once every shard is finished.
+func (p *PagePosition) Encode(shardCount uint32) (string, error) {
 	if len(p.Finished) >= int(shardCount) {
 		return "", nil
 	}
@@ -69,54 +72,53 @@ func (p *pagePosition) encode(shardCount uint32) (string, error) {
 	return base64.RawURLEncoding.EncodeToString(data), err
 }
 
-// concatenatePages fills one page from the shards in turn. collect returns the number of items in a shard's page.
-func (s *Server) concatenatePages(ctx context.Context, query *shardpb.Query, request pageRequest, collect func(*shardpb.QueryResult) int) (nextPageToken string, err error) {
-	position, remaining, err := parsePageRequest(request)
+// ConcatenatePages fills one page from the shards in turn. collect returns the number of items in a shard's page.
+func (c Client) ConcatenatePages(ctx context.Context, shardCount uint32, query *shardpb.Query, request PageRequest, collect func(*shardpb.QueryResult) int) (nextPageToken string, err error) {
+	position, remaining, err := ParsePageRequest(request)
 	if err != nil {
 		return "", err
 	}
-	shardCount := s.loadView().shardCount
 	for shard, byteCount := uint32(0), 0; shard < shardCount && remaining > 0 && byteCount < maxPageBytes; shard++ {
 		if slices.Contains(position.Finished, shard) {
 			continue
 		}
-		page, err := s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: remaining, PageToken: position.Tokens[shard]})
+		page, err := c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: remaining, PageToken: position.Tokens[shard]})
 		if err != nil {
 			return "", err
 		}
 		remaining -= int32(collect(page))
 		byteCount += page.SizeVT()
-		if position.advance(shard, page); len(page.NextPageToken) > 0 {
+		position.RecordPage(shard, page)
+		if len(page.NextPageToken) > 0 {
 			break
 		}
 	}
-	return position.encode(shardCount)
+	return position.Encode(shardCount)
 }
 
-// keyed is an item of a sorted listing.
-type keyed[T any] struct {
-	key  string
-	item T
+// Keyed is an item of a sorted listing.
+type Keyed[T any] struct {
+	Key  string
+	Item T
 }
 
-// mergePages returns one page of a listing that each shard sorts by key. Items
+// MergePages returns one page of a listing that each shard sorts by key. Items
 // with equal keys are adjacent, and on the same page. A shard's page that was not
 // used up is read again by the next call, so shards are read in pages of a
 // fraction of the size, and a whole listing reads each item about twice.
-func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, request pageRequest,
-	extract func(shard uint32, page *shardpb.QueryResult) []keyed[T],
-) (merged []keyed[T], nextPageToken string, err error) {
-	position, pageSize, err := parsePageRequest(request)
+func MergePages[T any](ctx context.Context, c Client, shardCount uint32, query *shardpb.Query, request PageRequest,
+	extract func(shard uint32, page *shardpb.QueryResult) []Keyed[T],
+) (merged []Keyed[T], nextPageToken string, err error) {
+	position, pageSize, err := ParsePageRequest(request)
 	if err != nil {
 		return nil, "", err
 	}
-	shardCount := s.loadView().shardCount
 	shardPageSize := (pageSize + int32(shardCount) - 1) / int32(shardCount)
 	// unread holds the items of each shard's page that have not been returned.
-	pages, unread := make([]*shardpb.QueryResult, shardCount), make([][]keyed[T], shardCount)
+	pages, unread := make([]*shardpb.QueryResult, shardCount), make([][]Keyed[T], shardCount)
 	followingPages := make([]*shardpb.QueryResult, shardCount)
 	queryPage := func(shard uint32, token []byte) (*shardpb.QueryResult, error) {
-		return s.query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: token})
+		return c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: token})
 	}
 	readPage := func(shard uint32) (err error) {
 		pages[shard], followingPages[shard] = followingPages[shard], nil
@@ -124,12 +126,12 @@ func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, req
 			pages[shard], err = queryPage(shard, position.Tokens[shard])
 		}
 		if pages[shard] != nil {
-			unread[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry keyed[T]) bool { return entry.key <= string(position.LastKey) })
+			unread[shard] = slices.DeleteFunc(extract(shard, pages[shard]), func(entry Keyed[T]) bool { return entry.Key <= string(position.LastKey) })
 		}
 		return err
 	}
 	// Most shards resume within a page, and so need the following one. The merge would fetch those one after another.
-	err = forEachShard(shardCount, func(shard uint32) (err error) {
+	err = ForEachShard(shardCount, func(shard uint32) (err error) {
 		err = readPage(shard)
 		if token := pages[shard].GetNextPageToken(); len(token) > 0 && len(unread[shard]) < int(shardPageSize) {
 			followingPages[shard], err = queryPage(shard, token)
@@ -138,25 +140,26 @@ func mergePages[T any](ctx context.Context, s *Server, query *shardpb.Query, req
 	})
 	for err == nil {
 		isFull := len(merged) >= int(pageSize)
-		if spent := findSpentPage(pages, unread); spent >= 0 {
-			position.advance(uint32(spent), pages[spent])
-			if pages[spent] = nil; !isFull {
-				err = readPage(uint32(spent))
+		if consumed := findConsumedPage(pages, unread); consumed >= 0 {
+			position.RecordPage(uint32(consumed), pages[consumed])
+			pages[consumed] = nil
+			if !isFull {
+				err = readPage(uint32(consumed))
 			}
 			continue
 		}
 		taken := takeLowestKey(unread)
 		if isFull || len(taken) == 0 {
-			nextPageToken, err = position.encode(shardCount)
+			nextPageToken, err = position.Encode(shardCount)
 			return merged, nextPageToken, err
 		}
-		merged, position.LastKey = append(merged, taken...), []byte(taken[0].key)
+		merged, position.LastKey = append(merged, taken...), []byte(taken[0].Key)
 	}
 	return nil, "", err
 }
 
-// findSpentPage returns a shard whose page has no unread item, or -1.
-func findSpentPage[T any](pages []*shardpb.QueryResult, unread [][]keyed[T]) int {
+// findConsumedPage returns a shard whose page has no unread item, or -1.
+func findConsumedPage[T any](pages []*shardpb.QueryResult, unread [][]Keyed[T]) int {
 	for shard, page := range pages {
 		if page != nil && len(unread[shard]) == 0 {
 			return shard
@@ -166,15 +169,15 @@ func findSpentPage[T any](pages []*shardpb.QueryResult, unread [][]keyed[T]) int
 }
 
 // takeLowestKey removes and returns the first item of each list that starts with the lowest key.
-func takeLowestKey[T any](lists [][]keyed[T]) (taken []keyed[T]) {
-	var lowest *keyed[T]
+func takeLowestKey[T any](lists [][]Keyed[T]) (taken []Keyed[T]) {
+	var lowest *Keyed[T]
 	for _, list := range lists {
-		if len(list) > 0 && (lowest == nil || list[0].key < lowest.key) {
+		if len(list) > 0 && (lowest == nil || list[0].Key < lowest.Key) {
 			lowest = &list[0]
 		}
 	}
 	for index, list := range lists {
-		if len(list) > 0 && list[0].key == lowest.key {
+		if len(list) > 0 && list[0].Key == lowest.Key {
 			taken, lists[index] = append(taken, list[0]), list[1:]
 		}
 	}

@@ -1,4 +1,4 @@
-package server
+package submission
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
@@ -20,38 +21,38 @@ import (
 const importPageSize = 250
 
 // submitAfterSearch runs again the submissions that their home refused because it is being restored.
-func (s *Server) submitAfterSearch(ctx context.Context, current *view, submissions []*submission, finish finishFunc) {
+func (r *Router) submitAfterSearch(ctx context.Context, current *directory.View, submissions []*Entry, finish FinishFunc) {
 	if len(submissions) == 0 {
 		return
 	}
 	keys := &shardpb.TaskKeys{}
 	for _, entry := range submissions {
-		keys.Keys = append(keys.Keys, &ledgerpb.TaskKey{Tenant: entry.submit.Tenant, RequestId: entry.submit.RequestId})
+		keys.Keys = append(keys.Keys, &ledgerpb.TaskKey{Tenant: entry.Command.Tenant, RequestId: entry.Command.RequestId})
 	}
-	err := s.searchShards(ctx, current, keys)
+	err := r.searchShards(ctx, current, keys)
 	for _, entry := range submissions {
-		entry.submit, entry.err = proto.CloneOf(entry.submit), err
-		entry.submit.MayHaveOtherOwner = false
+		entry.Command, entry.Err = proto.CloneOf(entry.Command), err
+		entry.Command.MayHaveOtherOwner = false
 	}
 	if err != nil {
 		finish(submissions)
 	} else {
-		s.executeSubmissions(ctx, current, submissions, finish)
+		r.executeSubmissions(ctx, current, submissions, finish)
 	}
 }
 
 // searchShards gives the home of each of keys a pointer, if any shard has that task.
-func (s *Server) searchShards(ctx context.Context, current *view, keys *shardpb.TaskKeys) error {
-	return forEachShard(current.shardCount, func(source uint32) error {
-		_, err := s.repairPointers(ctx, current, source, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
+func (r *Router) searchShards(ctx context.Context, current *directory.View, keys *shardpb.TaskKeys) error {
+	return r.ForEach(current.ShardCount, func(source uint32) error {
+		_, err := r.repairPointers(ctx, current, source, &shardpb.Query{Kind: &shardpb.Query_Requests{Requests: keys}})
 		return err
 	})
 }
 
-// repairEveryPointer gives each of homes a pointer to each of its tasks that another shard owns.
-func (s *Server) repairEveryPointer(ctx context.Context, homes []uint32) error {
-	current := s.loadView()
-	return forEachShard(current.shardCount, func(source uint32) (err error) {
+// RepairEveryPointer gives each of homes a pointer to each of its tasks that another shard owns.
+func (r *Router) RepairEveryPointer(ctx context.Context, homes []uint32) error {
+	current := r.LoadView()
+	return r.ForEach(current.ShardCount, func(source uint32) (err error) {
 		slots := &shardpb.SlotSet{IsMember: make([]bool, len(current.Slots))}
 		for index, home := range current.Slots {
 			slots.IsMember[index] = home != source && slices.Contains(homes, home)
@@ -59,17 +60,17 @@ func (s *Server) repairEveryPointer(ctx context.Context, homes []uint32) error {
 		var pageToken []byte
 		for hasMore := slices.Contains(slots.IsMember, true); hasMore; hasMore = len(pageToken) > 0 {
 			query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: slots}, PageSize: importPageSize, PageToken: pageToken}
-			pageToken, err = s.repairPointers(ctx, current, source, query)
+			pageToken, err = r.repairPointers(ctx, current, source, query)
 		}
 		return err
 	})
 }
 
 // repairPointers imports the tasks that query selects on source. It leaves out source's own pointers, which may be obsolete.
-func (s *Server) repairPointers(ctx context.Context, current *view, source uint32, query *shardpb.Query) (nextPageToken []byte, err error) {
-	page, err := s.query(ctx, source, query)
+func (r *Router) repairPointers(ctx context.Context, current *directory.View, source uint32, query *shardpb.Query) (nextPageToken []byte, err error) {
+	page, err := r.Shards.Query(ctx, source, query)
 	if err == nil {
-		err = s.importTasks(ctx, current, source, slices.DeleteFunc(page.Tasks, isPointer))
+		err = r.importTasks(ctx, current, source, slices.DeleteFunc(page.Tasks, IsPointer))
 	}
 	if err != nil {
 		return nil, err

@@ -1,23 +1,30 @@
-package server
+package submission
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
 // maxConcurrentScans bounds the pages in a new home's queue, where each delays the tenants' requests.
 const maxConcurrentScans = 3
 
-// slotMover imports every request ID of the moving slots. Its progress is in
+// SlotMover imports every request ID of the moving slots. Its progress is in
 // memory only, so the next leader of shard 0 starts from the beginning.
-type slotMover struct {
-	*Server
+type SlotMover struct {
+	*Router
+	// IsLeader reports whether this server leads shard 0.
+	IsLeader func() bool
+	// EndMove drops the previous slot table from the directory, if the current one still has slotTableVersion.
+	EndMove func(ctx context.Context, slotTableVersion uint64) error
+	Logger  *slog.Logger
+
 	slotTableVersion uint64
 	scans            []*slotScan
 }
@@ -30,24 +37,25 @@ type slotScan struct {
 	isComplete bool
 }
 
-func (m *slotMover) copyRequestIDs(ctx context.Context) {
-	current := m.loadView()
-	if len(current.PreviousSlots) == 0 || m.listLedGroups()[0] == nil {
+// CopyRequestIDs completes the move in progress, if this server leads shard 0.
+func (m *SlotMover) CopyRequestIDs(ctx context.Context) {
+	current := m.LoadView()
+	if len(current.PreviousSlots) == 0 || !m.IsLeader() {
 		return
 	}
 	if m.scans == nil || m.slotTableVersion != current.SlotTableVersion {
 		m.slotTableVersion, m.scans = current.SlotTableVersion, planSlotScans(current)
 	}
 	if err := m.completeMove(ctx, current); err != nil {
-		m.logger.Info("slot move postponed", "error", err)
+		m.Logger.Info("slot move postponed", "error", err)
 		return
 	}
 	m.scans = nil
 }
 
 // planSlotScans returns a scan for each shard that loses a slot.
-func planSlotScans(current *view) (scans []*slotScan) {
-	for source := range current.shardCount {
+func planSlotScans(current *directory.View) (scans []*slotScan) {
+	for source := range current.ShardCount {
 		isLeaving := make([]bool, len(current.Slots))
 		for index := range current.Slots {
 			homes := current.GetSlotHomes(index)
@@ -61,30 +69,24 @@ func planSlotScans(current *view) (scans []*slotScan) {
 }
 
 // completeMove resumes the scans, and ends the move once all are complete.
-func (m *slotMover) completeMove(ctx context.Context, current *view) error {
-	var scans errgroup.Group
-	scans.SetLimit(maxConcurrentScans)
-	for _, scan := range m.scans {
-		scans.Go(func() error { return m.resumeScan(ctx, current, scan) })
-	}
-	if err := scans.Wait(); err != nil {
+func (m *SlotMover) completeMove(ctx context.Context, current *directory.View) error {
+	if err := m.ForEach(maxConcurrentScans, func(worker uint32) (err error) {
+		for index := int(worker); index < len(m.scans); index += maxConcurrentScans {
+			err = cmp.Or(m.resumeScan(ctx, current, m.scans[index]), err)
+		}
+		return err
+	}); err != nil {
 		return err
 	}
-	_, err := m.updateDirectory(ctx, nil, func(edited directory.Directory) error {
-		if edited.SlotTableVersion == m.slotTableVersion {
-			edited.PreviousSlots = nil
-		}
-		return nil
-	})
-	return err
+	return m.EndMove(ctx, m.slotTableVersion)
 }
 
-func (m *slotMover) resumeScan(ctx context.Context, current *view, scan *slotScan) error {
+func (m *SlotMover) resumeScan(ctx context.Context, current *directory.View, scan *slotScan) error {
 	for !scan.isComplete {
-		if m.listLedGroups()[0] == nil || m.loadView().SlotTableVersion != m.slotTableVersion {
-			return fmt.Errorf("server %s no longer leads the move to slot_table_version=%d", m.name, m.slotTableVersion)
+		if !m.IsLeader() || m.LoadView().SlotTableVersion != m.slotTableVersion {
+			return fmt.Errorf("the server no longer leads the move to slot_table_version=%d", m.slotTableVersion)
 		}
-		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: scan.slots}, PageSize: maxPageSize, PageToken: scan.pageToken}
+		query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: scan.slots}, PageSize: shardclient.MaxPageSize, PageToken: scan.pageToken}
 		nextPageToken, err := m.importPage(ctx, current, scan.source, query)
 		if err != nil {
 			return fmt.Errorf("import request IDs from shard %d: %w", scan.source, err)

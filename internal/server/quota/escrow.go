@@ -1,0 +1,203 @@
+// Package quota divides the tenants' quotas among the shards, and copies the policy to them.
+//
+// A tenant's quota is escrowed: each shard enforces a share by itself, and the
+// shares sum to the total, which a setting of shard 0 holds. The leader of shard
+// 0 moves unused share to the shards where tasks wait. It lowers shares first,
+// reads again what each shard holds, and only then raises the others, so a
+// failure between the steps leaves quota unused, never exceeded.
+//
+// The default quota is divided evenly, without a record. A tenant that an even
+// share holds back gets an empty total, and so shares of its own, until it is idle.
+package quota
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+)
+
+const (
+	quotaKeyPrefix = "quota/"
+	// RoundInterval is the interval between calls of ReconcileShards.
+	RoundInterval = time.Second
+	// tenantsPerRound bounds the reads of one round of rebalancing.
+	tenantsPerRound = 32
+	// maxAmount is the value at which sums of quota amounts saturate.
+	maxAmount = math.MaxInt64 / 2
+)
+
+// Escrow reads quotas on any server, and changes them and the policy on the leader of shard 0.
+type Escrow struct {
+	Shards shardclient.Client
+	// LoadView returns the server's copy of the directory, and ReadDirectory brings it up to date.
+	LoadView      func() *directory.View
+	ReadDirectory func(context.Context) (settingRevision uint64, err error)
+	// IsLeader reports whether this server leads shard 0.
+	IsLeader func() bool
+	Logger   *slog.Logger
+
+	// mutex orders the writes of policies and shares.
+	mutex sync.Mutex
+	// remaining holds the totals that the rotation of ReconcileShards has yet to visit.
+	remaining []*ledgerpb.Quota
+}
+
+// Account is a tenant's position on one shard. held and waiting use a Quota's fields as amounts.
+type Account struct {
+	share         *ledgerpb.Quota
+	Held, waiting *ledgerpb.Quota
+	Usage         *storepb.Usage
+	// sequence is the shard's at the read.
+	sequence uint64
+}
+
+// formatQuotaKey quotes tenant, so that the key is the prefix of no other key.
+func formatQuotaKey(tenant string) string { return quotaKeyPrefix + strconv.Quote(tenant) }
+
+// ReadTotalQuota returns the tenant's own cluster-wide quota. It is never nil.
+func (e *Escrow) ReadTotalQuota(ctx context.Context, tenant string) (*ledgerpb.Quota, error) {
+	setting, err := e.Shards.ReadSetting(ctx, 0, formatQuotaKey(tenant))
+	total := &ledgerpb.Quota{Tenant: tenant}
+	return total, cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(setting.Value, total))
+}
+
+func (e *Escrow) listTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error) {
+	settings, err := e.Shards.ListSettings(ctx, quotaKeyPrefix)
+	totals := make([]*ledgerpb.Quota, len(settings))
+	for index, setting := range settings {
+		totals[index] = &ledgerpb.Quota{}
+		err = cmp.Or(err, proto.Unmarshal(setting.Value, totals[index]))
+	}
+	return totals, err
+}
+
+// ReadAccounts returns the tenant's account on each shard.
+func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uint32) ([]Account, error) {
+	accounts := make([]Account, shardCount)
+	return accounts, shardclient.ForEachShard(shardCount, func(shard uint32) error {
+		result, err := e.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Account{Account: tenant}})
+		if err != nil {
+			return err
+		}
+		read := Account{share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, sequence: result.Sequence}
+		if len(result.Quotas) > 0 {
+			read.share = result.Quotas[0]
+		}
+		if len(result.Usage) > 0 {
+			read.Usage, read.Held.StorageBytes = result.Usage[0], result.Usage[0].StorageBytes
+		}
+		accounts[shard] = read
+		return nil
+	})
+}
+
+// readEscrow reads the tenant's accounts, and then its own quota. In that order,
+// a share that is derived from the quota replaces none that was derived from a later one.
+func (e *Escrow) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
+	if accounts, err = e.ReadAccounts(ctx, tenant, shardCount); err == nil {
+		own, err = e.ReadTotalQuota(ctx, tenant)
+	}
+	return accounts, own, err
+}
+
+// rebalanceQuota runs both steps for a tenant that has a total, and reports whether
+// the even shares of the default would now do as well. The caller is within RunChange.
+func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount uint32) (isDefault bool, err error) {
+	policy, err := e.Shards.ReadPolicy(ctx, 0)
+	if err != nil {
+		return false, err
+	}
+	isDefault = true
+	for _, isRaising := range []bool{false, true} {
+		accounts, own, err := e.readEscrow(ctx, tenant, shardCount)
+		if err != nil {
+			return false, err
+		}
+		if shardCount == 1 {
+			return false, e.setShare(ctx, 0, accounts[0], own)
+		}
+		total := planner.AddQuotaDefaults(own, policy)
+		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
+		stored := make([]*ledgerpb.Quota, shardCount)
+		for shard := range accounts {
+			stored[shard], accounts[shard].share = accounts[shard].share, addEvenShares(accounts[shard].share, policy)
+			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
+		}
+		shares := computeShares(total, accounts, isRaising)
+		if err := shardclient.ForEachShard(shardCount, func(shard uint32) error {
+			// The shard must follow a change of the default weight, or of a default total, by itself.
+			if shares[shard].Weight, shares[shard].Total = own.Weight, own; proto.Equal(shares[shard], stored[shard]) {
+				return nil
+			}
+			return e.setShare(ctx, shard, accounts[shard], shares[shard])
+		}); err != nil {
+			return false, err
+		}
+	}
+	return isDefault, nil
+}
+
+// setShare fails with codes.Aborted if the share has changed since the read of position.
+func (e *Escrow) setShare(ctx context.Context, shard uint32, position Account, share *ledgerpb.Quota) error {
+	_, err := e.Shards.Execute(ctx, shard, newShareCommand(position.sequence, share))
+	return err
+}
+
+func newShareCommand(readSequence uint64, share *ledgerpb.Quota) *ledgerpb.Command {
+	return &ledgerpb.Command{ReadSequence: &readSequence, Kind: &ledgerpb.Command_SetQuota{SetQuota: share}}
+}
+
+func isIdle(position Account) bool {
+	return proto.Size(position.Held)+proto.Size(position.waiting) == 0
+}
+
+// releaseShares returns a tenant whose shares are even to the default. The caller is within RunChange.
+func (e *Escrow) releaseShares(ctx context.Context, tenant string, shardCount uint32) error {
+	accounts, own, err := e.readEscrow(ctx, tenant, shardCount)
+	empty := &ledgerpb.Quota{Tenant: tenant}
+	if err != nil || !proto.Equal(own, empty) {
+		return err
+	}
+	if err := shardclient.ForEachShard(shardCount, func(shard uint32) error { return e.setShare(ctx, shard, accounts[shard], empty) }); err != nil {
+		return err
+	}
+	return e.Shards.UpdateSetting(ctx, 0, nil, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+		if err := proto.Unmarshal(value, own); err != nil || !proto.Equal(own, empty) {
+			return value, err
+		}
+		return nil, nil
+	})
+}
+
+// ChangeQuota replaces the tenant's total with the result of edit, and divides it. The caller is within RunChange.
+func (e *Escrow) ChangeQuota(ctx context.Context, audit *ledgerpb.AuditRecord, tenant string, edit func(*ledgerpb.Quota) (*ledgerpb.Quota, error)) error {
+	err := e.Shards.UpdateSetting(ctx, 0, audit, formatQuotaKey(tenant), func(value []byte) ([]byte, error) {
+		stored := &ledgerpb.Quota{Tenant: tenant}
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(value, stored); err != nil {
+			return nil, err
+		}
+		total, err := edit(stored)
+		if err != nil {
+			return nil, err
+		}
+		return proto.Marshal(total)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = e.rebalanceQuota(ctx, tenant, e.LoadView().ShardCount)
+	return err
+}

@@ -1,0 +1,87 @@
+package quota
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// RunChange calls change under the mutex until it meets no conflict. It fails unless this server leads shard 0.
+func (e *Escrow) RunChange(change func() error) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if !e.IsLeader() {
+		return status.Errorf(codes.Unavailable, "the server does not lead shard 0")
+	}
+	for {
+		// A conflict comes from a deposed leader's write, or from a write that a failover repeated.
+		if err := change(); status.Code(err) != codes.Aborted {
+			return err
+		}
+	}
+}
+
+// CopyPolicy gives the policy of shard 0 to each shard below shardCount. It reads
+// each copy before the original, so no copy moves backward. The caller is within RunChange.
+func (e *Escrow) CopyPolicy(ctx context.Context, shardCount uint32) error {
+	return shardclient.ForEachShard(shardCount, func(shard uint32) error {
+		_, err := e.Shards.UpdatePolicy(ctx, shard, nil, func(*ledgerpb.Policy) (*ledgerpb.Policy, error) {
+			original, err := e.Shards.ReadPolicy(ctx, 0)
+			policy := proto.CloneOf(original)
+			if count := len(e.LoadView().Shards); count > 1 {
+				policy.ShardCount = uint32(count)
+			}
+			return policy, err
+		})
+		return err
+	})
+}
+
+// ChangeDefaultQuota replaces the default quota with the result of edit, on every shard. The caller is within RunChange.
+func (e *Escrow) ChangeDefaultQuota(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(*ledgerpb.Quota) (*ledgerpb.Quota, error)) error {
+	_, err := e.Shards.UpdatePolicy(ctx, 0, audit, func(stored *ledgerpb.Policy) (policy *ledgerpb.Policy, err error) {
+		policy = proto.CloneOf(stored)
+		policy.DefaultQuota, err = edit(stored.DefaultQuota)
+		return policy, err
+	})
+	if err != nil {
+		return err
+	}
+	return e.CopyPolicy(ctx, e.LoadView().ShardCount)
+}
+
+// PrepareLastShard gives a new shard the policy, and the least share of each
+// quota, which rebalancing then raises. The caller is within RunChange.
+func (e *Escrow) PrepareLastShard(ctx context.Context) error {
+	if _, err := e.ReadDirectory(ctx); err != nil {
+		return err
+	}
+	current := e.LoadView()
+	if int(current.ShardCount) == len(current.Shards) {
+		return nil
+	}
+	read, readErr := e.Shards.Query(ctx, current.ShardCount, &shardpb.Query{})
+	totals, err := e.listTotalQuotas(ctx)
+	policy, policyErr := e.Shards.ReadPolicy(ctx, 0)
+	if err := cmp.Or(readErr, err, policyErr, e.CopyPolicy(ctx, current.ShardCount+1)); err != nil {
+		return err
+	}
+	var commands []*ledgerpb.Command
+	for _, total := range totals {
+		share := planner.AddQuotaDefaults(total, policy)
+		share.Weight, share.Total = total.Weight, total
+		for index, dimension := range listDimensions(share) {
+			*dimension = min(*dimension, *listDimensions(leastShare)[index])
+		}
+		commands = append(commands, newShareCommand(read.Sequence, share))
+	}
+	return e.Shards.ExecuteAll(ctx, current.ShardCount, commands)
+}

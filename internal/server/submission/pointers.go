@@ -1,0 +1,119 @@
+package submission
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// maxDeadlineExtension is by how much a task's deadline may exceed its pointer'r.
+// The store keeps a pointer for longer than that beyond its deadline.
+const maxDeadlineExtension = 24 * time.Hour
+
+// IsPointer reports whether task, which may be nil, only names the shard that owns its request ID.
+func IsPointer(task *ledgerpb.Task) bool { return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED }
+
+func hasPointer(result *shardpb.QueryResult) bool {
+	return len(result.GetTasks()) > 0 && IsPointer(result.Tasks[0])
+}
+
+// QueryTask runs query on the shard that owns the task, and returns that shard. The result has the task.
+func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
+	result, shard, err := r.queryHome(ctx, key, query)
+	if result.GetReconciling() && len(result.Tasks) == 0 {
+		if err = r.searchShards(ctx, r.LoadView(), &shardpb.TaskKeys{Keys: []*ledgerpb.TaskKey{key}}); err == nil {
+			result, shard, err = r.queryHome(ctx, key, query)
+		}
+	}
+	if hasPointer(result) {
+		shard = result.Tasks[0].OwnerShard
+		result, err = r.Shards.Query(ctx, shard, query)
+		if hasPointer(result) {
+			// The owner has not got the task.
+			result.Tasks = nil
+		}
+	}
+	if err == nil && len(result.Tasks) == 0 {
+		err = status.Errorf(codes.NotFound, "tenant %q has no task %q", key.Tenant, key.RequestId)
+	}
+	return result, shard, err
+}
+
+// queryHome runs query on the home shard of key, and returns that shard.
+func (r *Router) queryHome(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
+	for {
+		current := r.LoadView()
+		homes := current.FindHomes(key.Tenant, key.RequestId)
+		if homes.IsMoving() {
+			if err := r.importRequests(ctx, current, homes.Previous, []*ledgerpb.TaskKey{key}); err != nil {
+				return nil, 0, err
+			}
+		}
+		result, err := r.Shards.Query(ctx, homes.Current, query)
+		if err != nil || result.SlotFence <= current.SlotTableVersion {
+			return result, homes.Current, err
+		}
+		if err := r.refreshSlotTable(ctx, current.SlotTableVersion); err != nil {
+			return nil, 0, err
+		}
+	}
+}
+
+// ExecuteOnTask runs command on the shard that owns the task. The task's home records a call
+// that found no task, so that a delayed attempt of it cannot change a task that is submitted later.
+func (r *Router) ExecuteOnTask(ctx context.Context, key *ledgerpb.TaskKey, call *ledgerpb.TaskCall, command *ledgerpb.Command) (*ledgerpb.Result, error) {
+	_, owner, err := r.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+	home := r.LoadView().FindHomes(key.Tenant, key.RequestId).Current
+	executeRefusal := func(refusal ledgerpb.Refusal) error {
+		_, err := r.Shards.Execute(ctx, home, &ledgerpb.Command{TaskCall: call, Kind: &ledgerpb.Command_Refuse{Refuse: refusal}})
+		return err
+	}
+	switch {
+	case call != nil && status.Code(err) == codes.NotFound:
+		if recordErr := executeRefusal(ledgerpb.Refusal_REFUSAL_NOT_FOUND); status.Code(recordErr) != codes.NotFound {
+			err = recordErr
+		}
+	case call != nil && err == nil && owner != home:
+		err = executeRefusal(ledgerpb.Refusal_REFUSAL_NONE)
+	}
+	if err != nil {
+		return nil, err
+	}
+	command.TaskCall = call
+	return r.Shards.Execute(ctx, owner, command)
+}
+
+// resolveConflict returns the pointer to follow although shard refused submit
+// for its spec, or else an error. A failure may leave a pointer whose task was
+// never decided, and reads say that such a task does not exist. So only the
+// owner may say that the request ID is taken, and it accepts the first spec to
+// reach it. A read never completes the old submission: it cannot tell one that
+// was interrupted from one that finished and has expired.
+func (r *Router) resolveConflict(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
+	current := r.LoadView()
+	if current.ShardCount == 1 {
+		return nil, conflict
+	}
+	query := &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}}
+	atHome, err := r.Shards.Query(ctx, shard, query)
+	if err != nil || !hasPointer(atHome) {
+		return nil, cmp.Or(err, conflict)
+	}
+	pointer := atHome.Tasks[0]
+	if slices.Contains(ListEligibleShards(current, submit.Spec), pointer.OwnerShard) && submit.Spec.Deadline <= pointer.Spec.Deadline+maxDeadlineExtension.Milliseconds() {
+		return pointer, nil
+	}
+	atOwner, err := r.Shards.Query(ctx, pointer.OwnerShard, query)
+	if err == nil && (len(atOwner.Tasks) == 0 || hasPointer(atOwner)) {
+		err = status.Errorf(codes.FailedPrecondition, "an interrupted or expired submission tied request_id=%q to shard %d, which cannot take this spec; use another request_id",
+			submit.RequestId, pointer.OwnerShard)
+	}
+	return pointer, err
+}
