@@ -86,9 +86,9 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 		deliver := c.recordAttempt(func(operator *client.Client) { setWeight(operator, 2) })
 		setWeight(c.operator, 3)
 		require.Value(deliver())
-		for shard, position := range require.Value(c.nodes["s0"].server.readAccounts(ctx, testTenant, 2)) {
-			if position.share.Weight != 3 {
-				t.Errorf("weight on shard %d = %d, expected 3", shard, position.share.Weight)
+		for shard, position := range require.Value(c.nodes["s0"].server.escrow.ReadAccounts(ctx, testTenant, 2)) {
+			if position.Share.Weight != 3 {
+				t.Errorf("weight on shard %d = %d, expected 3", shard, position.Share.Weight)
 			}
 		}
 	})

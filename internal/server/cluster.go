@@ -25,7 +25,7 @@ import (
 // maxReplicas bounds the voters of a shard.
 const maxReplicas = 7
 
-// clusterService continues in platforms.go, slots.go, enrollment.go and rotation.go.
+// clusterService continues in platforms.go, routes.go, enrollment.go and rotation.go.
 type clusterService struct {
 	umbrav1.UnimplementedClusterServiceServer
 	*Server

@@ -25,6 +25,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 // installation runs the commands of docs/operations.md in one working directory.
@@ -200,7 +202,7 @@ func checkSharedQuota(t *testing.T, c *clustertest.Cluster) {
 	if third := require.Value(c.Tenant.Submit(ctx, "third", newTestSpec(501, "p1"))); third.Decision.Outcome != umbrav1.Outcome_OUTCOME_REJECTED {
 		t.Errorf("decision = %v, expected a rejection", third.Decision)
 	}
-	time.Sleep(2 * policyInterval)
+	time.Sleep(2 * quota.RoundInterval)
 	if account := require.Value(c.Tenant.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{})); account.Remaining.GetRunningPowerWatts() != 100 || account.Load.GetLiveTasks() != 2 {
 		t.Errorf("tenant = %v, expected 100 W remaining and 2 live tasks", account)
 	}
@@ -221,7 +223,7 @@ func TestPauseAdmissionAndRetirePlatform(t *testing.T) {
 	}
 	require.Value(c.RunCommand(t, "cluster", "resume"))
 	source := waitForState(t, c.Tenant, "job", stateRunning).Cell
-	platform := guessPlatform(source)
+	platform := submission.GuessPlatform(source)
 	if _, err := c.RunCommand(t, "cluster", "retire-platform", platform); err == nil {
 		t.Fatal("a platform in service was retired")
 	}

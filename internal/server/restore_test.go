@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 func (c *testCluster) createBackup() *backup.File {
@@ -41,7 +42,6 @@ func (c *testCluster) restoreServers(file *backup.File, servers []*directorypb.S
 		if durable.RequireEmpty(config.CredentialsDirectory) == nil {
 			options.Name = name
 		}
-		config.Listener = nil
 		shards, _, err := RestoreBackup(c.t.Context(), config, file, options)
 		requireCode(c.t, codes.OK, err)
 		shardCount += len(shards)
@@ -102,7 +102,7 @@ func TestRestoreReconcilesSurvivingAndBackedUpDirectories(t *testing.T) {
 	}
 	c.waitUntilConverged()
 	require.WaitUntil(t, "the server with the backup's directory refuses the revoked token", func() bool {
-		return c.nodes["s0"].isTokenRevoked(server.loadView(), revoked.Info.Id, 0)
+		return isTokenRevoked(c.nodes["s0"].server.loadView(), revoked.Info.Id, 0)
 	})
 }
 
@@ -131,7 +131,7 @@ func TestHomeThatLostAPointerDoesNotDecideTheRequestAgain(t *testing.T) {
 	c.killServer("s0")
 	requireCode(t, codes.OK, os.CopyFS(oldData, os.DirFS(home.DataDirectory)))
 	c.startServer("s0")
-	const taskCount = 4 * importPageSize
+	const taskCount = 4 * submission.ImportPageSize
 	var requests []*umbrav1.SubmitTaskRequest
 	for index := range taskCount {
 		requests = append(requests, &umbrav1.SubmitTaskRequest{RequestId: fmt.Sprint("task-", index), Spec: newTestSpec(10, "p1")})

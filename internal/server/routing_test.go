@@ -158,7 +158,7 @@ func TestDefaultLimitOfLiveTasksHoldsAcrossShardsAndNeedsNoRecordWhenIdle(t *tes
 	for _, requestID := range requestIDs {
 		require.Value(c.tenant.Tasks.CancelTask(ctx, &umbrav1.CancelTaskRequest{RequestId: requestID}))
 	}
-	require.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(require.Value(c.nodes["s0"].server.listTotalQuotas(ctx))) == 0 })
+	require.WaitUntil(t, "the tenant has no total of its own", func() bool { return len(require.Value(c.nodes["s0"].server.escrow.ListTotalQuotas(ctx))) == 0 })
 }
 
 func TestLimitOfOneLiveTaskHoldsAcrossShardsAndMovesBetweenThem(t *testing.T) {

@@ -18,11 +18,9 @@ const (
 
 // request is one task, as its tenant sees it.
 type request struct {
-	key  *ledgerpb.TaskKey
-	slot int
-	// spec is nil until the first submission. pinnedShard is nil if any shard may take it.
+	key *ledgerpb.TaskKey
+	// spec is nil until the first submission.
 	spec           *ledgerpb.Spec
-	pinnedShard    *ledgerChecker
 	isAcknowledged bool
 }
 
@@ -144,21 +142,21 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 func (w *fleetWorkload) submitRequest(r *request) {
 	if r.spec = w.drawSpec(); w.DrawPercent(25) {
 		pinned := world.DrawOne(w.World, w.cells...)
-		r.spec.Platforms, r.pinnedShard = []string{pinned.platform}, pinned.shard
+		r.spec.Platforms = []string{pinned.platform}
 	}
-	w.submit(r, w.drawTable())
+	w.submit(r, w.drawView())
 	scheduleCall := func(percent int, call func()) {
 		for w.DrawPercent(percent) {
 			w.Schedule(w.DrawDuration(0, 10*time.Second), call)
 		}
 	}
 	callOwner := func(command *ledgerpb.Command) {
-		w.findOwner(r, w.drawTable(), func(owner *ledgerChecker) { w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {}) })
+		w.findOwner(r, w.drawView(), func(owner *ledgerChecker) { w.callAboutTask(r, owner, command, func(*ledgerpb.Result) {}) })
 	}
-	scheduleCall(30, func() { w.submit(r, w.drawTable()) })
+	scheduleCall(30, func() { w.submit(r, w.drawView()) })
 	scheduleCall(10, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: r.key}}) })
 	scheduleCall(30, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: r.key}}) })
-	scheduleCall(50, func() { w.findOwner(r, w.drawTable(), func(*ledgerChecker) {}) })
+	scheduleCall(50, func() { w.findOwner(r, w.drawView(), func(*ledgerChecker) {}) })
 	if r.spec.Power > approvalThreshold {
 		scheduleCall(60, func() {
 			callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: r.key, Approved: w.DrawPercent(80)}}})
@@ -168,7 +166,7 @@ func (w *fleetWorkload) submitRequest(r *request) {
 
 func (w *fleetWorkload) addRequest() *request {
 	key := &ledgerpb.TaskKey{Tenant: world.DrawOne(w.World, "a", "b", "c"), RequestId: fmt.Sprint("r", len(w.requests))}
-	w.requests = append(w.requests, &request{key: key, slot: w.Random.IntN(slotCount)})
+	w.requests = append(w.requests, &request{key: key})
 	return w.requests[len(w.requests)-1]
 }
 

@@ -29,7 +29,7 @@ func TestEvacuationSendsRewrittenStateLittleMoreThanOnce(t *testing.T) {
 				Priority: umbrav1.Priority_PRIORITY_STANDARD, StateBytes: stateBytes, DirtyMillionths: 1e6, CheckpointInterval: 100, MaxAttempts: 1, Cells: []string{source.name},
 			}
 			w.leaderHints[0] = c.findLeader(0).server
-			w.submit(r, w.getLatestTable())
+			w.submit(r, w.getLatestView())
 		}
 		c.RunUntil(c.Now()+1500*time.Millisecond, nil)
 		bytesBefore := source.bytesSent

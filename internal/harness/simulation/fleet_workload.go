@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -30,9 +31,9 @@ type fleetWorkload struct {
 	// linkRate is in bytes a second.
 	linkRate int64
 
-	// requests lists them all from the start, and slotTables every table so far.
+	// requests lists them all from the start, and views every revision of the directory so far.
 	requests    []*request
-	slotTables  []slotTable
+	views       []*directory.View
 	openCalls   []*openCall
 	leaderHints []*server // by shard
 	watchers    []*watcher
@@ -57,8 +58,7 @@ func newFleetWorkload(c *cluster, shardCount int) *fleetWorkload {
 			w.cells, c.otherHosts = append(w.cells, cell), append(c.otherHosts, cell.name)
 		}
 	}
-	homes := w.drawHomes()
-	w.slotTables = []slotTable{{homes: homes, previousHomes: homes}}
+	w.addView(0, w.drawHomes(), nil)
 	return w
 }
 

@@ -8,6 +8,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
@@ -166,7 +167,7 @@ func (s taskSummary) String() string {
 
 func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	c, old := l.cluster, l.findTask(task.RequestId)
-	if isPointer(old) && old.OwnerShard == uint32(l.id) && !isPointer(task) {
+	if submission.IsPointer(old) && old.OwnerShard == uint32(l.id) && !submission.IsPointer(task) {
 		old = nil // A shard's pointer to itself only holds the request ID until the task arrives.
 	}
 	switch {
@@ -191,7 +192,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 // recordOwner checks that every pointer and task of a request ID, on any shard, names one owner.
 func (l *ledgerChecker) recordOwner(task *ledgerpb.Task) {
 	owner := uint32(l.id)
-	if isPointer(task) {
+	if submission.IsPointer(task) {
 		owner = task.OwnerShard
 	}
 	if known, isKnown := l.owners[task.RequestId]; isKnown && known != owner {

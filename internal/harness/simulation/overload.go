@@ -42,7 +42,7 @@ func (w *fleetWorkload) newFlood(tenant string) []*ledgerpb.Command {
 	for range floodSubmissionCount {
 		w.counters["flood submissions"]++
 		r := &request{key: &ledgerpb.TaskKey{Tenant: tenant, RequestId: fmt.Sprint("flood", w.counters["flood submissions"])}, spec: w.drawSpec()}
-		commands[w.Random.IntN(len(commands))] = &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: r.newSubmission(w.getLatestTable())}}
+		commands[w.Random.IntN(len(commands))] = &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: r.newSubmission(w.getLatestView())}}
 	}
 	return commands
 }

@@ -1,87 +1,101 @@
 package simulation
 
 import (
-	"encoding/binary"
+	"cmp"
+	"context"
+	"iter"
+	"log/slog"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
+	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 	"github.com/kobalt-orbital/umbra/internal/harness/simulation/world"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// This file is a model of the servers' routing between shards, which uses goroutines:
-// package server's submit.go, routing.go and slots.go. The shards' side of it, such as
-// pointers, overflow and the slot fence, is production code.
+// This file runs the servers' routing, package submission, in the simulation. That code
+// blocks, so each call of a client is a coroutine, which waits for the simulated shards.
 
-// slotCount is small, so that a slot often moves back to an earlier home.
-const slotCount = 3
+// slotGroupCount is small, so that a slot often moves back to an earlier home.
+const slotGroupCount = 3
 
-// slotTable is one revision of the directory's table of homes.
-type slotTable struct {
-	version uint64
-	homes   [slotCount]*ledgerChecker
-	// previousHomes equals homes except during a move.
-	previousHomes [slotCount]*ledgerChecker
-}
+var errServerFailed = status.Error(codes.Unavailable, "the server failed")
 
-func (w *fleetWorkload) drawHomes() (homes [slotCount]*ledgerChecker) {
-	for slot := range homes {
-		homes[slot] = world.DrawOne(w.World, w.shards...)
+// drawHomes returns a slot table in which the slots of a group share their home.
+func (w *fleetWorkload) drawHomes() []uint32 {
+	var homes []uint32
+	for range slotGroupCount {
+		homes = append(homes, uint32(world.DrawOne(w.World, w.shards...).id))
 	}
-	return homes
+	return slices.Repeat(homes, slot.Count)[:slot.Count]
 }
 
-func (w *fleetWorkload) getLatestTable() slotTable { return w.slotTables[len(w.slotTables)-1] }
+// addView appends the next revision of the directory.
+func (w *fleetWorkload) addView(slotTableVersion uint64, homes, previousHomes []uint32) {
+	next := &directorypb.Directory{SlotTableVersion: slotTableVersion, Slots: homes, PreviousSlots: previousHomes, Platforms: map[string]uint32{}}
+	next.Shards = slices.Repeat([]*directorypb.Shard{{}}, len(w.shards))
+	for _, cell := range w.cells {
+		next.Platforms[cell.platform] = uint32(cell.shard.id)
+	}
+	w.views = append(w.views, directory.NewView(directory.Directory{Directory: next}))
+}
 
-// drawTable returns the table of a server, which may have missed any number of changes.
-func (w *fleetWorkload) drawTable() slotTable {
+func (w *fleetWorkload) getLatestView() *directory.View { return w.views[len(w.views)-1] }
+
+// drawView returns the directory of a server, which may have missed any number of changes.
+func (w *fleetWorkload) drawView() *directory.View {
 	if w.DrawPercent(30) {
-		return world.DrawOne(w.World, w.slotTables...)
+		return world.DrawOne(w.World, w.views...)
 	}
-	return w.getLatestTable()
+	return w.getLatestView()
 }
 
-// submit sends a request to its home and, if that answers with a pointer, to the owner.
-func (w *fleetWorkload) submit(r *request, table slotTable) {
-	home := table.homes[r.slot]
-	submission := r.newSubmission(table)
-	if other := world.DrawOne(w.World, w.shards...); r.pinnedShard != nil && r.pinnedShard != home {
-		submission.ForwardTo = new(uint32(r.pinnedShard.id))
-	} else if r.pinnedShard == nil && other != home && w.DrawPercent(70) {
-		submission.OverflowTo = new(uint32(other.id))
+// runOnServer runs call as a coroutine, with the router of a server whose directory is view.
+func (w *fleetWorkload) runOnServer(view *directory.View, call func(context.Context, *submission.Router)) {
+	transport := &coroutineTransport{fleet: w}
+	router := &submission.Router{
+		Shards:           shardclient.Client{Transport: transport},
+		LoadView:         func() *directory.View { return view },
+		RefreshDirectory: func(context.Context) { view = w.getLatestView() },
+		OnDecision:       func(*ledgerpb.Decision) {},
+		DrawIndex:        w.Random.IntN,
+		ForEach:          visitInOrder,
 	}
-	w.importIfMoving(r, table, func() {
-		w.submitToShard(r, home, submission, func(pointer *ledgerpb.Task) {
-			// A server may fail between the two commits. The client then starts again.
-			if w.DrawPercent(20) {
-				w.retryLater("a submission after its pointer", func() { w.submit(r, w.drawTable()) })
-				return
-			}
-			forwarded := r.newSubmission(table)
-			forwarded.HasOwner = true
-			w.submitToShard(r, w.shards[pointer.OwnerShard], forwarded, func(second *ledgerpb.Task) {
-				w.Failf("P1: the owner of %s answered with a pointer to shard %d", r.key.RequestId, second.OwnerShard)
-			})
-		})
+	for shard := range view.ShardCount {
+		router.RecordProbe(shard, &shardpb.QueryResult{HasSchedulableCell: w.DrawPercent(70)})
+	}
+	transport.resume, _ = iter.Pull(func(suspend func(struct{}) bool) {
+		transport.suspend = suspend
+		call(context.Background(), router)
 	})
+	transport.resume()
 }
 
-func (r *request) newSubmission(table slotTable) *ledgerpb.SubmitCommand {
-	return &ledgerpb.SubmitCommand{Tenant: r.key.Tenant, RequestId: r.key.RequestId, Spec: proto.CloneOf(r.spec), SlotTableVersion: table.version}
+func visitInOrder(count uint32, visit func(index uint32) error) (err error) {
+	for index := range count {
+		err = cmp.Or(err, visit(index))
+	}
+	return err
 }
 
-func (w *fleetWorkload) submitToShard(r *request, shard *ledgerChecker, submission *ledgerpb.SubmitCommand, onPointer func(*ledgerpb.Task)) {
-	w.callAboutTask(r, shard, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: submission}}, func(result *ledgerpb.Result) {
+// submit sends a request until it has a decision.
+func (w *fleetWorkload) submit(r *request, view *directory.View) {
+	w.runOnServer(view, func(ctx context.Context, router *submission.Router) {
+		entry := &submission.Entry{Command: r.newSubmission(view)}
+		router.SubmitToHomes(ctx, []*submission.Entry{entry}, func([]*submission.Entry) {})
 		switch {
-		case result.Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
-			w.counters["stale routes refused"]++
-			w.submit(r, w.getLatestTable())
-		case isPointer(result.Task):
-			onPointer(result.Task)
-		case result.Task.GetDecision() == nil:
-			w.Failf("P1: the submission of %s was answered without a decision: %v", r.key.RequestId, result)
+		case status.Code(entry.Err) == codes.Unavailable:
+			w.retryLater("a submission", func() { w.submit(r, w.drawView()) })
+		case entry.Err != nil || entry.Task.GetDecision() == nil:
+			w.Failf("P1: the submission of %s was answered without a decision: {%v}, error %v", r.key.RequestId, entry.Task, entry.Err)
 		default:
 			w.counters["submissions acknowledged"]++
 			r.isAcknowledged = true
@@ -89,108 +103,116 @@ func (w *fleetWorkload) submitToShard(r *request, shard *ledgerChecker, submissi
 	})
 }
 
-func isPointer(task *ledgerpb.Task) bool {
-	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED
+func (r *request) newSubmission(view *directory.View) *ledgerpb.SubmitCommand {
+	return &ledgerpb.SubmitCommand{Tenant: r.key.Tenant, RequestId: r.key.RequestId, Spec: proto.CloneOf(r.spec), SlotTableVersion: view.SlotTableVersion}
 }
 
 // findOwner calls onFound with the shard that decides the request, unless there is none yet.
-func (w *fleetWorkload) findOwner(r *request, table slotTable, onFound func(*ledgerChecker)) {
-	mustExist, home := r.isAcknowledged, table.homes[r.slot]
-	finish := func(shard *ledgerChecker, task *ledgerpb.Task) {
-		switch {
-		case task != nil && !isPointer(task):
-			onFound(shard)
+func (w *fleetWorkload) findOwner(r *request, view *directory.View, onFound func(*ledgerChecker)) {
+	mustExist := r.isAcknowledged
+	w.runOnServer(view, func(ctx context.Context, router *submission.Router) {
+		switch _, owner, err := router.QueryTask(ctx, r.key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: r.key}}); {
+		case err == nil:
+			onFound(w.shards[owner])
+		case status.Code(err) == codes.Unavailable:
+			w.retryLater("a lookup", func() { w.findOwner(r, w.drawView(), onFound) })
 		case mustExist:
-			w.Failf("P1: the acknowledged request %s was not found on shard %d by slot table %d", r.key.RequestId, shard.id, table.version)
-		}
-	}
-	w.importIfMoving(r, table, func() {
-		w.query(home, []*request{r}, func(atHome queryResult) {
-			if atHome.getFence() > table.version {
-				w.findOwner(r, w.getLatestTable(), onFound)
-			} else if pointer := atHome.tasks[0]; isPointer(pointer) {
-				owner := w.shards[pointer.OwnerShard]
-				w.query(owner, []*request{r}, func(atOwner queryResult) { finish(owner, atOwner.tasks[0]) })
-			} else {
-				finish(home, atHome.tasks[0])
-			}
-		})
-	})
-}
-
-func (w *fleetWorkload) importIfMoving(r *request, table slotTable, then func()) {
-	if previous := table.previousHomes[r.slot]; previous != table.homes[r.slot] {
-		w.importRequests(table, previous, []*request{r}, then)
-	} else {
-		then()
-	}
-}
-
-// importRequests fences previousHome, and gives the home of each request that it has a pointer.
-func (w *fleetWorkload) importRequests(table slotTable, previousHome *ledgerChecker, requests []*request, then func()) {
-	w.query(previousHome, requests, func(result queryResult) {
-		if result.getFence() < table.version {
-			fence := &ledgerpb.Setting{Key: ledger.SlotFenceKey, Value: binary.AppendUvarint(nil, table.version), Revision: result.fence.GetRevision()}
-			command := &ledgerpb.Command{Kind: &ledgerpb.Command_PutSettings{PutSettings: &ledgerpb.SettingsCommand{Settings: []*ledgerpb.Setting{fence}}}}
-			w.execute(clientHost, previousHome, command, func(*ledgerpb.Result) { w.importRequests(table, previousHome, requests, then) })
-			return
-		}
-		finish := callAfterCount(len(requests), then)
-		for index, r := range requests {
-			task, owner := result.tasks[index], previousHome
-			if isPointer(task) {
-				owner = w.shards[task.OwnerShard]
-			}
-			if task == nil {
-				finish()
-			} else {
-				w.importPointer(r, table, owner, finish)
-			}
+			w.Failf("P1: the acknowledged request %s was not found by slot table %d: %v", r.key.RequestId, view.SlotTableVersion, err)
 		}
 	})
-}
-
-// importPointer abandons the import if its table is outdated. The request is then imported under a newer one.
-func (w *fleetWorkload) importPointer(r *request, table slotTable, owner *ledgerChecker, then func()) {
-	submission := r.newSubmission(table)
-	submission.ForwardTo, submission.HasOwner = new(uint32(owner.id)), true
-	w.execute(clientHost, table.homes[r.slot], &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: submission}}, func(result *ledgerpb.Result) {
-		if result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
-			w.counters["pointers imported"]++
-			then()
-		}
-	})
-}
-
-// callAfterCount returns a function whose count-th call calls action.
-func callAfterCount(count int, action func()) func() {
-	return func() {
-		if count--; count == 0 {
-			action()
-		}
-	}
 }
 
 // moveSlots starts a move, unless one is in progress, and ends it once every request ID is imported.
 func (w *fleetWorkload) moveSlots() {
-	table := w.getLatestTable()
-	homes := w.drawHomes()
-	if table.homes != table.previousHomes || homes == table.homes || w.Now() > fleetFaultDuration {
+	view, homes := w.getLatestView(), w.drawHomes()
+	if len(view.PreviousSlots) > 0 || slices.Equal(homes, view.Slots) || w.Now() > fleetFaultDuration {
 		return
 	}
-	table.version, table.homes = table.version+1, homes
-	w.slotTables = append(w.slotTables, table)
-	finish := callAfterCount(len(w.shards), func() {
-		w.slotTables = append(w.slotTables, slotTable{table.version, homes, homes})
-		w.counters["slot moves completed"]++
+	w.addView(view.SlotTableVersion+1, homes, view.Slots)
+	w.runOnServer(w.getLatestView(), func(ctx context.Context, router *submission.Router) {
+		endMove := func(_ context.Context, slotTableVersion uint64) error {
+			w.addView(slotTableVersion, homes, nil)
+			w.counters["slot moves completed"]++
+			return nil
+		}
+		mover := &submission.SlotMover{Router: router, IsLeader: func() bool { return true }, EndMove: endMove, Logger: slog.New(slog.DiscardHandler)}
+		if mover.CopyRequestIDs(ctx); len(w.getLatestView().PreviousSlots) > 0 {
+			w.Failf("the move to slot table %d was not completed", view.SlotTableVersion+1)
+		}
 	})
-	for _, source := range w.shards {
-		// The list has the requests of the future too, which no shard has yet.
-		leaving := slices.DeleteFunc(slices.Clone(w.requests), func(r *request) bool { return table.previousHomes[r.slot] != source || homes[r.slot] == source })
-		if len(leaving) == 0 {
-			finish()
+}
+
+// coroutineTransport suspends its coroutine until the simulated shard has answered. It implements shardclient.Transport.
+type coroutineTransport struct {
+	fleet   *fleetWorkload
+	suspend func(struct{}) bool
+	resume  func() (struct{}, bool)
+}
+
+func (t *coroutineTransport) ExecuteBatch(_ context.Context, shard uint32, commands []*ledgerpb.Command) ([]*ledgerpb.Result, error) {
+	w := t.fleet
+	// A server may fail between the commit of a pointer and that of its task.
+	if isSentToOwner(commands[0].GetSubmit()) && w.DrawPercent(20) {
+		return nil, errServerFailed
+	}
+	results := make([]*ledgerpb.Result, len(commands))
+	for index, command := range commands {
+		onResult := func(result *ledgerpb.Result) {
+			w.checkRoutedResult(command.GetSubmit(), result)
+			results[index] = result
+			if !slices.Contains(results, nil) {
+				t.resume()
+			}
+		}
+		if submit := command.GetSubmit(); submit != nil {
+			w.callAboutTask(w.findRequest(submit.RequestId), w.shards[shard], command, onResult)
 		} else {
-			w.importRequests(table, source, leaving, finish)
+			w.execute(clientHost, w.shards[shard], command, onResult)
 		}
 	}
+	t.suspend(struct{}{})
+	return results, nil
+}
+
+func isSentToOwner(submit *ledgerpb.SubmitCommand) bool {
+	return submit.GetHasOwner() && submit.ForwardTo == nil
+}
+
+func (w *fleetWorkload) checkRoutedResult(submit *ledgerpb.SubmitCommand, result *ledgerpb.Result) {
+	switch {
+	case result.Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
+		w.counters["stale routes refused"]++
+	case isSentToOwner(submit) && submission.IsPointer(result.Task):
+		w.Failf("P1: the owner of %s answered with a pointer to shard %d", submit.RequestId, result.Task.OwnerShard)
+	case submit.GetHasOwner() && !isSentToOwner(submit):
+		w.counters["pointers imported"]++
+	}
+}
+
+func (w *fleetWorkload) findRequest(requestID string) *request {
+	return w.requests[slices.IndexFunc(w.requests, func(r *request) bool { return r.key.RequestId == requestID })]
+}
+
+// Query supports the reads of package submission: of tasks, of slots, and of the slot fence.
+func (t *coroutineTransport) Query(_ context.Context, shard uint32, query *shardpb.Query) (*shardpb.QueryResult, error) {
+	w := t.fleet
+	// The list has the requests of the future too, which no shard has yet.
+	selected := slices.DeleteFunc(slices.Clone(w.requests), func(r *request) bool {
+		if slots := query.GetSlotRequests(); slots != nil {
+			return !slots.IsMember[slot.Compute(r.key.Tenant, r.key.RequestId)]
+		}
+		isKey := func(key *ledgerpb.TaskKey) bool { return key.GetRequestId() == r.key.RequestId }
+		return !isKey(query.GetTask()) && !slices.ContainsFunc(query.GetRequests().GetKeys(), isKey)
+	})
+	result := &shardpb.QueryResult{}
+	w.query(w.shards[shard], selected, func(read queryResult) {
+		result.SlotFence = read.getFence()
+		result.Tasks = slices.DeleteFunc(slices.Clone(read.tasks), func(task *ledgerpb.Task) bool { return task == nil })
+		if read.fence != nil {
+			result.Settings = append(result.Settings, read.fence)
+		}
+		t.resume()
+	})
+	t.suspend(struct{}{})
+	return result, nil
 }

@@ -46,7 +46,7 @@ func (f scriptedFleet) submitJobs(count int, duration, timeout time.Duration) (r
 			r.spec.Cells = []string{f.victim.name}
 		}
 		f.fleet.leaderHints[0] = f.findLeader(0).server
-		f.fleet.submit(r, f.fleet.getLatestTable())
+		f.fleet.submit(r, f.fleet.getLatestView())
 		requests = append(requests, r)
 	}
 	return requests

@@ -39,7 +39,7 @@ func (e *Escrow) selectTenants(ctx context.Context) ([]string, error) {
 		return err
 	})
 	if err == nil && len(e.remaining) == 0 {
-		e.remaining, err = e.listTotalQuotas(ctx)
+		e.remaining, err = e.ListTotalQuotas(ctx)
 	}
 	tenants := slices.Compact(slices.Sorted(slices.Values(slices.Concat(limited...))))
 	rand.Shuffle(len(tenants), func(a, b int) { tenants[a], tenants[b] = tenants[b], tenants[a] })

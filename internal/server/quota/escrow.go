@@ -55,9 +55,9 @@ type Escrow struct {
 	remaining []*ledgerpb.Quota
 }
 
-// Account is a tenant's position on one shard. held and waiting use a Quota's fields as amounts.
+// Account is a tenant's position on one shard. Held and waiting use a Quota's fields as amounts.
 type Account struct {
-	share         *ledgerpb.Quota
+	Share         *ledgerpb.Quota
 	Held, waiting *ledgerpb.Quota
 	Usage         *storepb.Usage
 	// sequence is the shard's at the read.
@@ -74,7 +74,8 @@ func (e *Escrow) ReadTotalQuota(ctx context.Context, tenant string) (*ledgerpb.Q
 	return total, cmp.Or(err, proto.UnmarshalOptions{Merge: true}.Unmarshal(setting.Value, total))
 }
 
-func (e *Escrow) listTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error) {
+// ListTotalQuotas returns the quota of each tenant that has a total.
+func (e *Escrow) ListTotalQuotas(ctx context.Context) ([]*ledgerpb.Quota, error) {
 	settings, err := e.Shards.ListSettings(ctx, quotaKeyPrefix)
 	totals := make([]*ledgerpb.Quota, len(settings))
 	for index, setting := range settings {
@@ -92,9 +93,9 @@ func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uin
 		if err != nil {
 			return err
 		}
-		read := Account{share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, sequence: result.Sequence}
+		read := Account{Share: &ledgerpb.Quota{}, Held: result.Held, waiting: result.Waiting, sequence: result.Sequence}
 		if len(result.Quotas) > 0 {
-			read.share = result.Quotas[0]
+			read.Share = result.Quotas[0]
 		}
 		if len(result.Usage) > 0 {
 			read.Usage, read.Held.StorageBytes = result.Usage[0], result.Usage[0].StorageBytes
@@ -133,7 +134,7 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 		isDefault = isDefault && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant})
 		stored := make([]*ledgerpb.Quota, shardCount)
 		for shard := range accounts {
-			stored[shard], accounts[shard].share = accounts[shard].share, addEvenShares(accounts[shard].share, policy)
+			stored[shard], accounts[shard].Share = accounts[shard].Share, addEvenShares(accounts[shard].Share, policy)
 			isDefault = isDefault && stored[shard].Total != nil && isIdle(accounts[shard])
 		}
 		shares := computeShares(total, accounts, isRaising)

@@ -69,7 +69,7 @@ func (e *Escrow) PrepareLastShard(ctx context.Context) error {
 		return nil
 	}
 	read, readErr := e.Shards.Query(ctx, current.ShardCount, &shardpb.Query{})
-	totals, err := e.listTotalQuotas(ctx)
+	totals, err := e.ListTotalQuotas(ctx)
 	policy, policyErr := e.Shards.ReadPolicy(ctx, 0)
 	if err := cmp.Or(readErr, err, policyErr, e.CopyPolicy(ctx, current.ShardCount+1)); err != nil {
 		return err

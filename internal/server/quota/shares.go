@@ -62,7 +62,7 @@ func computeShares(total *ledgerpb.Quota, accounts []Account, isRaising bool) []
 		}
 		var present, held, waiting []int64
 		for _, account := range accounts {
-			present, held = append(present, *listDimensions(account.share)[index]), append(held, *listDimensions(account.Held)[index])
+			present, held = append(present, *listDimensions(account.Share)[index]), append(held, *listDimensions(account.Held)[index])
 			waiting = append(waiting, *listDimensions(account.waiting)[index])
 		}
 		unclaimed := *limit

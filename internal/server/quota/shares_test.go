@@ -14,18 +14,18 @@ func TestEscrowNeverPromisesMoreThanTheTotal(t *testing.T) {
 		total := &ledgerpb.Quota{RunningPower: rapid.Int64Range(1, 10_000).Draw(t, "total")}
 		accounts := make([]Account, rapid.IntRange(2, 6).Draw(t, "shard count"))
 		for shard := range accounts {
-			accounts[shard] = Account{share: &ledgerpb.Quota{RunningPower: 1}, Held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
+			accounts[shard] = Account{Share: &ledgerpb.Quota{RunningPower: 1}, Held: &ledgerpb.Quota{}, waiting: &ledgerpb.Quota{}}
 		}
 		for step := range 12 {
 			var promised int64
 			for shard, share := range computeShares(total, accounts, step%2 == 1) {
 				account := &accounts[shard]
 				if rapid.Bool().Draw(t, "applied") {
-					account.share = share
+					account.Share = share
 				}
-				account.Held.RunningPower = rapid.Int64Range(0, max(account.Held.RunningPower, account.share.RunningPower)).Draw(t, "held")
+				account.Held.RunningPower = rapid.Int64Range(0, max(account.Held.RunningPower, account.Share.RunningPower)).Draw(t, "held")
 				account.waiting.RunningPower = rapid.Int64Range(0, 5000).Draw(t, "waiting")
-				promised += max(account.share.RunningPower, account.Held.RunningPower)
+				promised += max(account.Share.RunningPower, account.Held.RunningPower)
 			}
 			// Each shard's share is at least 1 mW.
 			if promised > total.RunningPower+int64(len(accounts)) {

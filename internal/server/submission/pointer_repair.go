@@ -17,8 +17,8 @@ import (
 // its restore is finished, a request ID counts as unused only after the
 // other shards have been searched for it, and finishing imports all the rest.
 
-// importPageSize is small because every shard sends a page to the home's queue at the same time.
-const importPageSize = 250
+// ImportPageSize is small because every shard sends a page to the home's queue at the same time.
+const ImportPageSize = 250
 
 // submitAfterSearch runs again the submissions that their home refused because it is being restored.
 func (r *Router) submitAfterSearch(ctx context.Context, current *directory.View, submissions []*Entry, finish FinishFunc) {
@@ -59,7 +59,7 @@ func (r *Router) RepairEveryPointer(ctx context.Context, homes []uint32) error {
 		}
 		var pageToken []byte
 		for hasMore := slices.Contains(slots.IsMember, true); hasMore; hasMore = len(pageToken) > 0 {
-			query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: slots}, PageSize: importPageSize, PageToken: pageToken}
+			query := &shardpb.Query{Kind: &shardpb.Query_SlotRequests{SlotRequests: slots}, PageSize: ImportPageSize, PageToken: pageToken}
 			pageToken, err = r.repairPointers(ctx, current, source, query)
 		}
 		return err
