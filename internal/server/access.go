@@ -211,10 +211,11 @@ func (s *Server) authorizeAgent(ctx context.Context, cell, platform string) (uin
 	}
 	s.renewals.recordContact(*getCaller(ctx).node)
 	var checker convert.Checker
-	if checker.CheckName("platform", platform); checker.Err() != nil {
+	checker.CheckName("platform", platform)
+	if checker.Err() != nil {
 		return 0, checker.Err()
 	}
-	current, err := s.locatePlatforms(ctx, []string{platform})
+	current, err := s.platforms.locatePlatforms(ctx, []string{platform})
 	if err != nil {
 		return 0, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
@@ -27,7 +28,7 @@ const artifactSequence = 1
 
 type artifactService struct {
 	umbrav1.UnimplementedArtifactServiceServer
-	*Server
+	*dataRelay
 }
 
 // artifactRequest is a request message that names an artifact.
@@ -50,7 +51,7 @@ func resolveArtifactKey(ctx context.Context, request artifactRequest) (*shardpb.
 // hash's home shard, which may have no cells. So the cluster's first artifact
 // fixes, for good, the shards among which artifacts are hashed. Until then no
 // artifact exists, and shard 0 says so.
-func (s *Server) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey, isCreating bool) (shard uint32, err error) {
+func (s *dataRelay) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey, isCreating bool) (shard uint32, err error) {
 	if len(s.loadView().ArtifactShards) == 0 {
 		err = s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
 			if isCreating && len(edited.ArtifactShards) == 0 {
@@ -67,7 +68,7 @@ func (s *Server) findArtifactShard(ctx context.Context, key *shardpb.ArtifactKey
 	return shard, err
 }
 
-func (s *Server) findArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {
+func (s *dataRelay) findArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {
 	shard, err := s.findArtifactShard(ctx, key, false)
 	if err != nil {
 		return nil, err
@@ -80,7 +81,7 @@ func (s *Server) findArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*s
 }
 
 // findCompleteArtifact is findArtifact for an artifact that is to be read.
-func (s *Server) findCompleteArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {
+func (s *dataRelay) findCompleteArtifact(ctx context.Context, key *shardpb.ArtifactKey) (*storedObject, error) {
 	object, err := s.findArtifact(ctx, key)
 	if err == nil && object.Content == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "the upload of artifact %q is incomplete", key.Name)
@@ -89,7 +90,7 @@ func (s *Server) findCompleteArtifact(ctx context.Context, key *shardpb.Artifact
 }
 
 // changeArtifact runs command, of which only the kind need be set.
-func (s *Server) changeArtifact(ctx context.Context, key *shardpb.ArtifactKey, command *ledgerpb.ArtifactCommand, audit *ledgerpb.AuditRecord) (*ledgerpb.Object, error) {
+func (s *dataRelay) changeArtifact(ctx context.Context, key *shardpb.ArtifactKey, command *ledgerpb.ArtifactCommand, audit *ledgerpb.AuditRecord) (*ledgerpb.Object, error) {
 	command.Tenant, command.Name = key.Tenant, key.Name
 	shard, err := s.findArtifactShard(ctx, key, command.GetCreate() != nil)
 	if err != nil {
@@ -164,7 +165,8 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 	record, nextOffset := object.Object, object.ReservedBytes
 	if record.Content == nil {
 		result, err := s.uploadPart(ctx, object, offset, request.Data)
-		if nextOffset = result.StagedBytes; err == nil && result.Tree.Exists() {
+		nextOffset = result.StagedBytes
+		if err == nil && result.Tree.Exists() {
 			record, err = s.changeArtifact(ctx, key, newCommitCommand(result), nil)
 		}
 		if err != nil {
@@ -176,9 +178,9 @@ func (s *artifactService) UploadArtifact(ctx context.Context, request *umbrav1.U
 
 // uploadPart sends a part to the first replica that takes it. Every server tries
 // the replicas in the same order, so the parts meet on one cell.
-func (s *Server) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
+func (s *dataRelay) uploadPart(ctx context.Context, object *storedObject, offset int64, data []byte) (checkpoint.UploadResult, error) {
 	request := checkpoint.UploadRequest{
-		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: getRelayPriority(),
+		Object: checkpoint.ObjectID(object.Id), Version: checkpoint.Version{Sequence: artifactSequence}, Priority: peer.RelayPriority,
 		Size: object.ReservedBytes, Offset: offset, Data: data,
 	}
 	if _, err := hex.Decode(request.SHA256[:], []byte(object.Digest)); err != nil {
@@ -255,7 +257,7 @@ func (s *artifactService) ReadArtifact(request *umbrav1.ReadArtifactRequest, str
 }
 
 // relayArtifact passes an artifact's content from offset to send, which may keep it.
-func (s *Server) relayArtifact(ctx context.Context, key *shardpb.ArtifactKey, offset int64, send func([]byte) error) error {
+func (s *dataRelay) relayArtifact(ctx context.Context, key *shardpb.ArtifactKey, offset int64, send func([]byte) error) error {
 	tree, err := s.openResult(ctx, func() (*storedObject, error) {
 		object, err := s.findCompleteArtifact(ctx, key)
 		if err != nil {

@@ -20,7 +20,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/backup"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -29,7 +31,12 @@ const backupMessageBytes = 256 << 10
 
 type backupService struct {
 	umbrav1.UnimplementedBackupServiceServer
-	*Server
+	*directoryCache
+	*ledgerClock
+	router      *router.Router
+	submissions *submission.Router
+	// lifetime lets a restore outlast the call that began it.
+	lifetime context.Context
 	finishes singleflight.Group
 }
 
@@ -65,7 +72,7 @@ func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc
 
 // copySnapshot writes a snapshot that holds every transaction committed before
 // the call. It tries the shard's replicas last to first, since the first is the preferred leader.
-func (s *Server) copySnapshot(ctx context.Context, shardID uint32, destination io.Writer) error {
+func (s *backupService) copySnapshot(ctx context.Context, shardID uint32, destination io.Writer) error {
 	present, err := s.shards.Query(ctx, shardID, &shardpb.Query{})
 	if err != nil {
 		return err
@@ -74,14 +81,15 @@ func (s *Server) copySnapshot(ctx context.Context, shardID uint32, destination i
 	for index := len(replicas) - 1; index >= 0; index-- {
 		var hasWritten bool
 		request := &backuppb.ReadSnapshotRequest{Shard: shardID, Sequence: present.Sequence}
-		if hasWritten, err = s.copySnapshotFrom(ctx, replicas[index], request, destination); err == nil || hasWritten {
+		hasWritten, err = s.copySnapshotFrom(ctx, replicas[index], request, destination)
+		if err == nil || hasWritten {
 			break
 		}
 	}
 	return err
 }
 
-func (s *Server) copySnapshotFrom(ctx context.Context, serverName string, request *backuppb.ReadSnapshotRequest, destination io.Writer) (hasWritten bool, err error) {
+func (s *backupService) copySnapshotFrom(ctx context.Context, serverName string, request *backuppb.ReadSnapshotRequest, destination io.Writer) (hasWritten bool, err error) {
 	connection, err := s.dialPeer(serverName)
 	if err != nil {
 		return false, err
@@ -89,7 +97,8 @@ func (s *Server) copySnapshotFrom(ctx context.Context, serverName string, reques
 	stream, err := backuppb.NewSnapshotServiceClient(connection).ReadSnapshot(ctx, request)
 	for err == nil {
 		var response *backuppb.ReadSnapshotResponse
-		if response, err = stream.Recv(); err == nil {
+		response, err = stream.Recv()
+		if err == nil {
 			hasWritten = true
 			_, err = destination.Write(response.Data)
 		}
@@ -120,7 +129,7 @@ func (s *backupService) FinishRestore(ctx context.Context, request *umbrav1.Fini
 	return &umbrav1.FinishRestoreResponse{Reports: reports}, err
 }
 
-func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord, isForced bool) error {
+func (s *backupService) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord, isForced bool) error {
 	reports, err := s.listRestoreReports(ctx)
 	if err != nil {
 		return err
@@ -146,7 +155,7 @@ func (s *Server) finishRestore(ctx context.Context, audit *ledgerpb.AuditRecord,
 }
 
 // spreadEpochFloor gives every shard the highest epoch floor of restoredShards, since any may get a lost task when it is submitted again.
-func (s *Server) spreadEpochFloor(ctx context.Context, restoredShards []uint32) error {
+func (s *backupService) spreadEpochFloor(ctx context.Context, restoredShards []uint32) error {
 	var floor uint64
 	for _, shardID := range restoredShards {
 		policy, err := s.shards.ReadPolicy(ctx, shardID)
@@ -169,7 +178,7 @@ func (s *Server) spreadEpochFloor(ctx context.Context, restoredShards []uint32) 
 	})
 }
 
-func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {
+func (s *backupService) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreReport, error) {
 	var reports []*umbrav1.RestoreReport
 	for shardID := range s.loadView().ShardCount {
 		result, err := s.shards.Query(ctx, shardID, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: ledger.RestoreReportKey}})
@@ -190,7 +199,8 @@ func (s *Server) listRestoreReports(ctx context.Context) ([]*umbrav1.RestoreRepo
 
 type snapshotService struct {
 	backuppb.UnimplementedSnapshotServiceServer
-	*Server
+	name   string
+	router *router.Router
 }
 
 func (s *snapshotService) ReadSnapshot(request *backuppb.ReadSnapshotRequest, stream grpc.ServerStreamingServer[backuppb.ReadSnapshotResponse]) error {

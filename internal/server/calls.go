@@ -72,7 +72,7 @@ func newOperatorAudit(ctx context.Context, target string) *ledgerpb.AuditRecord 
 }
 
 // isCallRecorded reports whether an earlier attempt has succeeded on shard 0, for a call whose effect is outside the ledger.
-func (s *Server) isCallRecorded(ctx context.Context, audit *ledgerpb.AuditRecord) (bool, error) {
+func (s *directoryCache) isCallRecorded(ctx context.Context, audit *ledgerpb.AuditRecord) (bool, error) {
 	// A conflict is no final outcome, so this records nothing.
 	result, err := s.shards.Execute(ctx, 0, &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Refuse{Refuse: ledgerpb.Refusal_REFUSAL_CONFLICT}})
 	if status.Code(err) == codes.Aborted {
@@ -84,7 +84,7 @@ func (s *Server) isCallRecorded(ctx context.Context, audit *ledgerpb.AuditRecord
 // commitRefusal makes err, which this server found, the outcome of the call on
 // shard 0, so that no delayed attempt succeeds. It returns the call's outcome,
 // which is nil if an earlier attempt has succeeded.
-func (s *Server) commitRefusal(ctx context.Context, audit *ledgerpb.AuditRecord, err error) error {
+func (s *directoryCache) commitRefusal(ctx context.Context, audit *ledgerpb.AuditRecord, err error) error {
 	refusal, isFinal := finalRefusals[status.Code(err)]
 	if !isFinal || audit.GetCallId() == 0 {
 		return err

@@ -136,7 +136,7 @@ func TestDelayedAttemptDoesNotUndoLaterCall(t *testing.T) {
 
 func (c *testCluster) requireDraining(t *testing.T, cell string, expected bool) {
 	t.Helper()
-	result, _, err := (&fleetService{Server: c.nodes["s0"].server}).findCell(t.Context(), cell)
+	result, _, err := (&fleetService{directoryCache: c.nodes["s0"].server.directoryCache}).findCell(t.Context(), cell)
 	if requireCode(t, codes.OK, err); result.Cells[0].Record.Draining != expected {
 		t.Fatalf("draining of %s = %v, expected %v", cell, !expected, expected)
 	}

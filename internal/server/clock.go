@@ -1,15 +1,22 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 )
 
-// readLedgerTime estimates the ledger's clock, which a majority vouches for,
-// from the last probe and the monotonic clock.
-func (s *Server) readLedgerTime() time.Time {
-	return time.UnixMilli(s.ledgerClockOffset.Load() + time.Since(s.startedAt).Milliseconds())
+type ledgerClock struct {
+	startedAt time.Time
+	// offset is the ledger's time less the milliseconds since startedAt.
+	offset atomic.Int64
 }
 
-func (s *Server) recordLedgerTime(unixMilliseconds int64) {
-	s.ledgerClockOffset.Store(unixMilliseconds - time.Since(s.startedAt).Milliseconds())
+// readLedgerTime estimates the ledger's clock, which a majority confirms,
+// from the last probe and the monotonic clock.
+func (c *ledgerClock) readLedgerTime() time.Time {
+	return time.UnixMilli(c.offset.Load() + time.Since(c.startedAt).Milliseconds())
+}
+
+func (c *ledgerClock) recordLedgerTime(unixMilliseconds int64) {
+	c.offset.Store(unixMilliseconds - time.Since(c.startedAt).Milliseconds())
 }

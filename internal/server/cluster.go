@@ -37,7 +37,7 @@ func (s *clusterService) GetCluster(ctx context.Context, _ *umbrav1.GetClusterRe
 
 // collectStatus merges the views of the servers that answer.
 func (s *Server) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse {
-	answers := callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+	answers := callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
 		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
 	})
 	current := s.loadView()
@@ -64,7 +64,8 @@ func (s *Server) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse 
 			})
 	}
 	for index, home := range current.Slots {
-		if cluster.Shards[home].SlotCount++; current.GetSlotHomes(index).IsMoving() {
+		cluster.Shards[home].SlotCount++
+		if current.GetSlotHomes(index).IsMoving() {
 			cluster.Shards[home].IncomingSlotCount++
 		}
 	}
@@ -100,7 +101,7 @@ func (s *clusterService) CheckRestart(ctx context.Context, request *umbrav1.Chec
 		return nil, err
 	}
 	var checked []uint32
-	for _, answer := range callEveryServer(ctx, s.Server, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.CheckRestartResponse, error) {
+	for _, answer := range callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.CheckRestartResponse, error) {
 		return control.CheckRestart(ctx, request)
 	}) {
 		if status.Code(answer.err) == codes.FailedPrecondition {
@@ -131,7 +132,7 @@ func (s *clusterService) TransferLeadership(ctx context.Context, request *umbrav
 	if isRepeated, err := s.isCallRecorded(ctx, audit); isRepeated || err != nil {
 		return &umbrav1.TransferLeadershipResponse{Leader: leader}, err
 	}
-	transfer, err := callServer(s.Server, leader, func(control serverpb.ControlServiceClient) (*umbrav1.TransferLeadershipResponse, error) {
+	transfer, err := callServer(s.directoryCache, leader, func(control serverpb.ControlServiceClient) (*umbrav1.TransferLeadershipResponse, error) {
 		return control.TransferLeadership(ctx, request)
 	})
 	if err != nil {
@@ -243,7 +244,7 @@ func (s *clusterService) AddShard(ctx context.Context, request *umbrav1.AddShard
 		}
 	}
 	// The shard gets the policy and its shares of the quotas before it gets a task.
-	if _, err := s.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{}); err != nil {
+	if _, err := s.policies.requestPolicyChange(ctx, &serverpb.ChangePolicyRequest{}); err != nil {
 		return nil, err
 	}
 	current, err := s.updateDirectory(ctx, audit, func(edited directory.Directory) error {
@@ -268,7 +269,7 @@ func (s *clusterService) foundShard(ctx context.Context, request *umbrav1.AddSha
 	if err := checkReplicas(current.Directory, layout.Replicas); err != nil {
 		return err
 	}
-	if _, err := callServer(s.Server, layout.Replicas[0], func(control serverpb.ControlServiceClient) (*serverpb.StageShardResponse, error) {
+	if _, err := callServer(s.directoryCache, layout.Replicas[0], func(control serverpb.ControlServiceClient) (*serverpb.StageShardResponse, error) {
 		return control.StageShard(ctx, &serverpb.StageShardRequest{Shard: request.Shard, Nonce: layout.FoundingNonce})
 	}); err != nil {
 		return err

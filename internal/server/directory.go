@@ -2,8 +2,12 @@ package server
 
 import (
 	"context"
+	"log/slog"
 	"math/rand/v2"
+	"net"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,8 +16,10 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
+	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 )
 
 // Shard 0 orders the changes to the directory, and each server works from a
@@ -27,9 +33,24 @@ const (
 	directoryRefreshInterval = 500 * time.Millisecond
 )
 
-func (s *Server) loadView() *directory.View { return s.currentView.Load() }
+// directoryCache is this server's copy of the directory, with the connections to the servers and shards that it lists.
+type directoryCache struct {
+	name                 string
+	logger               *slog.Logger
+	credentials          *pki.Credentials
+	credentialsDirectory string
+	dial                 func(ctx context.Context, network, address string) (net.Conn, error)
+	peers                peerConnections
+	shards               shardclient.Client
 
-func (s *Server) listReplicas(shard uint32) []string {
+	currentView atomic.Pointer[directory.View]
+	// adoptionMutex orders the replacements of currentView and of the credentials.
+	adoptionMutex sync.Mutex
+}
+
+func (s *directoryCache) loadView() *directory.View { return s.currentView.Load() }
+
+func (s *directoryCache) listReplicas(shard uint32) []string {
 	if shards := s.loadView().Shards; int(shard) < len(shards) {
 		return shards[shard].Replicas
 	}
@@ -37,7 +58,7 @@ func (s *Server) listReplicas(shard uint32) []string {
 }
 
 // adoptDirectory replaces this server's copy if offered, which may be nil, is newer.
-func (s *Server) adoptDirectory(offered *directorypb.Directory) {
+func (s *directoryCache) adoptDirectory(offered *directorypb.Directory) {
 	s.adoptionMutex.Lock()
 	defer s.adoptionMutex.Unlock()
 	adopted := directory.Directory{Directory: offered}
@@ -49,7 +70,7 @@ func (s *Server) adoptDirectory(offered *directorypb.Directory) {
 		return
 	}
 	// A revocation takes effect even if the disk fails; a restart then fetches it again.
-	if err := adopted.Save(s.config.CredentialsDirectory); err != nil {
+	if err := adopted.Save(s.credentialsDirectory); err != nil {
 		s.logger.Error("directory not saved", "revision", offered.Revision, "error", err)
 	}
 	s.currentView.Store(directory.NewView(adopted))
@@ -58,7 +79,7 @@ func (s *Server) adoptDirectory(offered *directorypb.Directory) {
 
 // readDirectory brings this server's copy up to date with shard 0, and returns
 // the revision of the settings that hold it.
-func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err error) {
+func (s *directoryCache) readDirectory(ctx context.Context) (settingRevision uint64, err error) {
 	marker, err := s.shards.ReadSetting(ctx, 0, directoryRevisionKey)
 	if err != nil || parseRevisionMarker(marker) <= s.loadView().Revision {
 		return marker.Revision, err
@@ -78,7 +99,7 @@ func (s *Server) readDirectory(ctx context.Context) (settingRevision uint64, err
 // updateDirectory commits what edit makes of the current directory, whose
 // Revision it sees already incremented. edit must be idempotent, as for
 // updateSetting. With an audit record it commits even if edit changes nothing.
-func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*directory.View, error) {
+func (s *directoryCache) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) (*directory.View, error) {
 	if err := s.commitDirectory(ctx, audit, edit); err != nil {
 		return nil, err
 	}
@@ -87,7 +108,7 @@ func (s *Server) updateDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 }
 
 // pushDirectory gives this server's copy to every server that answers in time.
-func (s *Server) pushDirectory(ctx context.Context) {
+func (s *directoryCache) pushDirectory(ctx context.Context) {
 	current := s.loadView()
 	offer := &serverpb.DirectoryOffer{Revision: current.Revision, Directory: current.Directory.Directory}
 	callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.DirectoryOffer, error) {
@@ -95,7 +116,7 @@ func (s *Server) pushDirectory(ctx context.Context) {
 	})
 }
 
-func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) error {
+func (s *directoryCache) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, edit func(directory.Directory) error) error {
 	for {
 		settingRevision, err := s.readDirectory(ctx)
 		if err != nil {
@@ -119,7 +140,7 @@ func (s *Server) commitDirectory(ctx context.Context, audit *ledgerpb.AuditRecor
 }
 
 // storeDirectory writes source to shard 0, if the settings that hold the directory are still at settingRevision.
-func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, source directory.Directory, settingRevision uint64) error {
+func (s *directoryCache) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord, source directory.Directory, settingRevision uint64) error {
 	content, err := proto.Marshal(source.Directory)
 	if err != nil {
 		return err
@@ -138,7 +159,7 @@ func (s *Server) storeDirectory(ctx context.Context, audit *ledgerpb.AuditRecord
 
 // reconcileDirectory leaves this server and shard 0 with the newer of their
 // copies. Only a restore or a forced recovery makes that of shard 0 the older.
-func (s *Server) reconcileDirectory(ctx context.Context) error {
+func (s *directoryCache) reconcileDirectory(ctx context.Context) error {
 	own := s.loadView().Directory
 	marker, err := s.shards.ReadSetting(ctx, 0, directoryRevisionKey)
 	switch storedRevision := parseRevisionMarker(marker); {
@@ -156,7 +177,7 @@ func parseRevisionMarker(marker *ledgerpb.Setting) uint64 {
 	return max(1, revision)
 }
 
-func (s *Server) refreshDirectory(ctx context.Context) {
+func (s *directoryCache) refreshDirectory(ctx context.Context) {
 	readCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	if s.reconcileDirectory(readCtx) == nil {

@@ -108,7 +108,8 @@ func (s *clusterService) RevokeNode(ctx context.Context, request *umbrav1.Revoke
 	if identity.Role != pki.RoleAgent && identity.Role != pki.RoleHardware {
 		checker.Fail("role", "must be agent or hardware; RemoveServer revokes a server")
 	}
-	if checker.CheckName("name", request.Name); checker.Err() != nil {
+	checker.CheckName("name", request.Name)
+	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
 	// A mistyped name, or that of a cell whose agent has another, would leave the node valid.
@@ -158,12 +159,12 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 		return nil, err
 	}
 	current := s.loadView()
-	grant := newGrant(current)
+	enrollment := newGrant(current)
 	if join.Identity.Role == pki.RoleServer {
-		grant.Directory = current.Directory.Directory
+		enrollment.Directory = current.Directory.Directory
 	}
-	grant.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
-	return grant, err
+	enrollment.CertificatePem, err = current.IssueCertificate(join.Identity, join.Hosts, request.PublicKey)
+	return enrollment, err
 }
 
 func newGrant(current *directory.View) *enrollpb.Grant {
@@ -190,14 +191,15 @@ func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewReques
 	if err != nil {
 		return nil, err
 	}
-	grant := newGrant(current)
-	s.renewals.record(*origin.node, current, isSigned && request.AuthoritiesPem == grant.AuthoritiesPem)
+	enrollment := newGrant(current)
+	s.renewals.record(*origin.node, current, isSigned && request.AuthoritiesPem == enrollment.AuthoritiesPem)
 	if !isSigned || pki.IsRenewalDue(certificate, s.readLedgerTime()) {
-		if grant.CertificatePem, err = current.IssueCertificate(*origin.node, pki.ListHosts(certificate), request.PublicKey); err != nil {
+		enrollment.CertificatePem, err = current.IssueCertificate(*origin.node, pki.ListHosts(certificate), request.PublicKey)
+		if err != nil {
 			return nil, status.Errorf(codes.InvalidArgument, "public_key is invalid: %v", err)
 		}
 	}
-	return grant, nil
+	return enrollment, nil
 }
 
 // getCallerCertificate returns the certificate of a caller that is a node.
@@ -223,7 +225,8 @@ func (s *Server) updateOwnBundle(current *directory.View) error {
 	if err != nil || isCurrent || current.IsRevoked(identity) {
 		return err
 	}
-	if bundle, err = current.IssueBundle(identity, pki.ListHosts(certificate)); err != nil {
+	bundle, err = current.IssueBundle(identity, pki.ListHosts(certificate))
+	if err != nil {
 		return err
 	}
 	return s.credentials.Update(bundle)

@@ -15,7 +15,7 @@ import (
 const redactedValue = "[redacted]"
 
 // convertTask returns task as origin may see it at the ledger time now.
-func (s *Server) convertTask(origin *caller, task *ledgerpb.Task, now int64) (converted *umbrav1.Task, err error) {
+func (s *directoryCache) convertTask(origin *caller, task *ledgerpb.Task, now int64) (converted *umbrav1.Task, err error) {
 	spec := task.Spec
 	if origin.role == roleTenant {
 		spec, err = submission.OpenEnvironment(s.loadView(), task.Tenant, task.RequestId, spec)
@@ -30,7 +30,7 @@ func (s *Server) convertTask(origin *caller, task *ledgerpb.Task, now int64) (co
 
 // openScheduledTask returns task as its cell needs it. A task whose values are lost gets
 // no command, so that it fails instead of running without them or ending the agent's session.
-func (s *Server) openScheduledTask(task *ledgerpb.Task) (*ledgerpb.Task, error) {
+func (s *directoryCache) openScheduledTask(task *ledgerpb.Task) (*ledgerpb.Task, error) {
 	if task.Spec.GetSealedEnv() == nil {
 		return task, nil
 	}

@@ -17,7 +17,7 @@ import (
 
 type fleetService struct {
 	umbrav1.UnimplementedFleetServiceServer
-	*Server
+	*directoryCache
 }
 
 func (s *fleetService) GetCell(ctx context.Context, request *umbrav1.GetCellRequest) (*umbrav1.GetCellResponse, error) {
@@ -31,9 +31,10 @@ func (s *fleetService) GetCell(ctx context.Context, request *umbrav1.GetCellRequ
 }
 
 // findCell asks the shard that the cell's name suggests, and then the others.
-func (s *Server) findCell(ctx context.Context, name string) (*shardpb.QueryResult, uint32, error) {
+func (s *directoryCache) findCell(ctx context.Context, name string) (*shardpb.QueryResult, uint32, error) {
 	var checker convert.Checker
-	if checker.CheckName("cell", name); checker.Err() != nil {
+	checker.CheckName("cell", name)
+	if checker.Err() != nil {
 		return nil, 0, checker.Err()
 	}
 	current := s.loadView()

@@ -11,21 +11,22 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// A server stores no artifact, output or log. It relays them from and to the
-// cells that the ledger names, so any server can continue any transfer.
+// dataRelay relays artifacts, outputs and logs from and to the cells that the
+// ledger names. A server stores none of them, so any server can continue any transfer.
+type dataRelay struct {
+	*directoryCache
+	submissions *submission.Router
+}
 
 // A running job may replace its version between the query and the connection.
 const maxOpenAttempts = 5
-
-// getRelayPriority ranks a client's transfer with repairs on a cell's link.
-func getRelayPriority() checkpoint.Priority { return peer.ComputePriority(core.PurposeFetch, 0) }
 
 // storedObject is an object with the records of its replicas' cells.
 type storedObject struct {
@@ -34,7 +35,7 @@ type storedObject struct {
 }
 
 // queryObject runs a query for one object. It returns nil if there is none.
-func (s *Server) queryObject(ctx context.Context, shard uint32, query *shardpb.Query) (*storedObject, error) {
+func (s *dataRelay) queryObject(ctx context.Context, shard uint32, query *shardpb.Query) (*storedObject, error) {
 	result, err := s.shards.Query(ctx, shard, query)
 	if len(result.GetObjects()) == 0 {
 		return nil, err
@@ -76,9 +77,9 @@ func (o *storedObject) sortByLiveness(peers []checkpoint.Peer) {
 }
 
 // newTransport returns a transport that only dials.
-func (s *Server) newTransport() *checkpoint.Transport {
+func (s *dataRelay) newTransport() *checkpoint.Transport {
 	return checkpoint.NewTransport(checkpoint.TransportConfig{Dial: func(ctx context.Context, cell checkpoint.Peer) (net.Conn, error) {
-		raw, err := s.config.Dial(ctx, "tcp", cell.Address)
+		raw, err := s.dial(ctx, "tcp", cell.Address)
 		if err != nil {
 			return nil, err
 		}
@@ -88,12 +89,12 @@ func (s *Server) newTransport() *checkpoint.Transport {
 
 // openResult connects to a holder of the acknowledged result tree of the object
 // that find returns. It returns nil if there is no such tree.
-func (s *Server) openResult(ctx context.Context, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
+func (s *dataRelay) openResult(ctx context.Context, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
 	return s.openTree(ctx, checkpoint.ResultTree, find)
 }
 
 // openTree is openResult for either tree. find must ensure that a requested state tree exists.
-func (s *Server) openTree(ctx context.Context, kind checkpoint.TreeKind, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
+func (s *dataRelay) openTree(ctx context.Context, kind checkpoint.TreeKind, find func() (*storedObject, error)) (*checkpoint.RemoteTree, error) {
 	for attempt := 1; ; attempt++ {
 		object, err := find()
 		if err != nil || object == nil || len(object.Content.GetResultTree()) == 0 {
@@ -109,7 +110,7 @@ func (s *Server) openTree(ctx context.Context, kind checkpoint.TreeKind, find fu
 		version := checkpoint.Version{Epoch: object.Content.Epoch, Sequence: object.Content.Sequence}
 		errs := []error{errors.New("no cell serves a verified copy")}
 		for _, holder := range holders {
-			tree, err := s.newTransport().OpenTree(ctx, holder, checkpoint.ObjectID(object.Id), version, kind, getRelayPriority())
+			tree, err := s.newTransport().OpenTree(ctx, holder, checkpoint.ObjectID(object.Id), version, kind, peer.RelayPriority)
 			if err == nil {
 				return tree, nil
 			}

@@ -28,7 +28,7 @@ type artifactPin struct {
 
 // pinInputs keeps the artifacts that submissions name until their deadlines. It fills in
 // each input's size, by which the planner reserves storage and staging time, or else the submission's error.
-func (s *Server) pinInputs(ctx context.Context, submissions []*submission.Entry) {
+func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Entry) {
 	pins := map[artifactName]*artifactPin{}
 	for _, entry := range submissions {
 		for _, input := range entry.Command.Spec.Inputs {
@@ -71,7 +71,7 @@ func isMissingInput(err error) bool {
 
 // copyInputSizes lets a retry match its task after the artifacts are gone. It
 // returns missingErr if the request is new.
-func (s *Server) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitCommand, missingErr error) error {
+func (s *dataRelay) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitCommand, missingErr error) error {
 	key := &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}
 	result, _, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if status.Code(err) == codes.NotFound {
@@ -89,7 +89,7 @@ func (s *Server) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitComm
 }
 
 // measureInputs is pinInputs for a dry run.
-func (s *Server) measureInputs(ctx context.Context, tenant string, spec *ledgerpb.Spec) error {
+func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledgerpb.Spec) error {
 	for _, input := range spec.Inputs {
 		object, err := s.findCompleteArtifact(ctx, &shardpb.ArtifactKey{Tenant: tenant, Name: input.Artifact})
 		if isMissingInput(err) {
@@ -109,7 +109,7 @@ func newInputError(cause error) error {
 
 type inputService struct {
 	agentpb.UnimplementedInputServiceServer
-	*Server
+	*dataRelay
 }
 
 // ReadInput lets an agent read only the inputs of a task that its cell runs or receives.

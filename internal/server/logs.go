@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
@@ -29,7 +30,7 @@ const (
 // from the running instance if it answers, or else from the acknowledged result. All hold the files of
 // earlier instances too, and the positions keep anything from being sent twice.
 type logRelay struct {
-	*Server
+	*dataRelay
 	key     *ledgerpb.TaskKey
 	follow  bool
 	stream  umbrav1.OutputService_ReadLogsServer
@@ -56,7 +57,7 @@ func (s *outputService) ReadLogs(request *umbrav1.ReadLogsRequest, stream umbrav
 	if err != nil {
 		return err
 	}
-	relay := &logRelay{Server: s.Server, key: key, follow: request.Follow, stream: stream, cursors: []*logCursor{
+	relay := &logRelay{dataRelay: s.dataRelay, key: key, follow: request.Follow, stream: stream, cursors: []*logCursor{
 		newLogCursor(joblog.Stdout, umbrav1.LogStream_LOG_STREAM_STDOUT, request.StdoutPosition),
 		newLogCursor(joblog.Stderr, umbrav1.LogStream_LOG_STREAM_STDERR, request.StderrPosition),
 	}}
@@ -96,12 +97,14 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 		}
 		if ledger.CompareVersions(object.Content, r.relayedContent) > 0 {
 			// A newer version may follow an instance whose unsaved logs this record does not name yet.
-			if err = r.relayAcknowledged(ctx, object.Content.Epoch); err == nil {
+			err = r.relayAcknowledged(ctx, object.Content.Epoch)
+			if err == nil {
 				r.relayedContent = object.Content
 			}
 		}
 	}
-	if isFinished = ledger.IsFinished(task); !isFinished && r.follow && !wait.Sleep(ctx, logPollsPerQuery*logPollInterval) {
+	isFinished = ledger.IsFinished(task)
+	if !isFinished && r.follow && !wait.Sleep(ctx, logPollsPerQuery*logPollInterval) {
 		err = status.FromContextError(ctx.Err()).Err()
 	}
 	return isFinished, err
@@ -109,7 +112,7 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 
 // relayInstance sends the logs that a cell has of the instance with the given epoch, and looks for more pollCount-1 times.
 func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch uint64, pollCount int) error {
-	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, getRelayPriority())
+	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, peer.RelayPriority)
 	if err != nil {
 		return err
 	}

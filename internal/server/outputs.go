@@ -28,11 +28,11 @@ const outputPrefix = driver.OutputDirectoryName + "/"
 // outputService continues in logs.go.
 type outputService struct {
 	umbrav1.UnimplementedOutputServiceServer
-	*Server
+	*dataRelay
 }
 
 // findTaskData returns a task and its object, which is nil if it has no data.
-func (s *Server) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*ledgerpb.Task, *storedObject, error) {
+func (s *dataRelay) findTaskData(ctx context.Context, key *ledgerpb.TaskKey) (*ledgerpb.Task, *storedObject, error) {
 	result, shard, err := s.submissions.QueryTask(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
 	if err != nil {
 		return nil, nil, err
@@ -55,7 +55,7 @@ func explainMissingData(task *ledgerpb.Task) error {
 
 // openTaskTree returns one of a task's acknowledged trees with the size of each
 // file below prefix. The tree is nil if the task has none.
-func (s *Server) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string) (*checkpoint.RemoteTree, map[string]int64, error) {
+func (s *dataRelay) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind checkpoint.TreeKind, prefix string) (*checkpoint.RemoteTree, map[string]int64, error) {
 	tree, err := s.openTree(ctx, kind, func() (*storedObject, error) {
 		task, object, err := s.findTaskData(ctx, key)
 		if err == nil && kind == checkpoint.StateTree && (object == nil || !object.KeepsState || len(object.Content.GetStateTree()) == 0) {
@@ -76,7 +76,7 @@ func (s *Server) openTaskTree(ctx context.Context, key *ledgerpb.TaskKey, kind c
 }
 
 // openTaskFiles opens a task's outputs, or the state that it keeps, and returns their files by name. The tree may be nil.
-func (s *Server) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool) (*checkpoint.RemoteTree, map[string]checkpoint.FileInfo, error) {
+func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, isState bool) (*checkpoint.RemoteTree, map[string]checkpoint.FileInfo, error) {
 	kind, prefix := checkpoint.ResultTree, outputPrefix
 	if isState {
 		kind, prefix = checkpoint.StateTree, ""
@@ -141,7 +141,8 @@ func (s *outputService) ReadOutputs(request *umbrav1.ReadOutputsRequest, stream 
 		return err
 	}
 	var checker convert.Checker
-	if checker.CheckCount("ranges", len(request.Ranges), client.MaxOutputRanges); checker.Err() != nil || len(request.Ranges) == 0 {
+	checker.CheckCount("ranges", len(request.Ranges), client.MaxOutputRanges)
+	if checker.Err() != nil || len(request.Ranges) == 0 {
 		return checker.Err()
 	}
 	tree, files, err := s.openTaskFiles(ctx, key, request.CheckpointState)

@@ -57,7 +57,7 @@ func (p *peerConnections) closeRemoved(current *directory.View) {
 }
 
 // dialPeer returns the connection to the named server, which may be this one. It does not block.
-func (s *Server) dialPeer(name string) (grpc.ClientConnInterface, error) {
+func (s *directoryCache) dialPeer(name string) (grpc.ClientConnInterface, error) {
 	key := peerKey{name, s.loadView().FindServer(name).GetAddress()}
 	s.peers.mutex.Lock()
 	defer s.peers.mutex.Unlock()
@@ -67,7 +67,7 @@ func (s *Server) dialPeer(name string) (grpc.ClientConnInterface, error) {
 	if connection := s.peers.connections[key]; connection != nil {
 		return connection, nil
 	}
-	connection, err := enroll.DialServer(key.address, s.credentials, s.expectServer(name), s.config.Dial)
+	connection, err := enroll.DialServer(key.address, s.credentials, s.expectServer(name), s.dial)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +79,7 @@ func (s *Server) dialPeer(name string) (grpc.ClientConnInterface, error) {
 }
 
 // callServer calls the ControlService of the named server.
-func callServer[R any](s *Server, name string, call func(serverpb.ControlServiceClient) (R, error)) (R, error) {
+func callServer[R any](s *directoryCache, name string, call func(serverpb.ControlServiceClient) (R, error)) (R, error) {
 	connection, err := s.dialPeer(name)
 	if err != nil {
 		var zero R
@@ -96,7 +96,7 @@ type serverAnswer[R any] struct {
 }
 
 // callEveryServer calls every server concurrently, this one included, for at most peerTimeout.
-func callEveryServer[R any](ctx context.Context, s *Server, call func(context.Context, serverpb.ControlServiceClient) (R, error)) []serverAnswer[R] {
+func callEveryServer[R any](ctx context.Context, s *directoryCache, call func(context.Context, serverpb.ControlServiceClient) (R, error)) []serverAnswer[R] {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	servers := s.loadView().Servers
@@ -112,12 +112,12 @@ func callEveryServer[R any](ctx context.Context, s *Server, call func(context.Co
 	return answers
 }
 
-func (s *Server) dialRaftConnection(ctx context.Context, name string) (net.Conn, error) {
+func (s *directoryCache) dialRaftConnection(ctx context.Context, name string) (net.Conn, error) {
 	peer := s.loadView().FindServer(name)
 	if peer == nil {
 		return nil, fmt.Errorf("server %s is not in the directory", name)
 	}
-	tcpConnection, err := s.config.Dial(ctx, "tcp", peer.Address)
+	tcpConnection, err := s.dial(ctx, "tcp", peer.Address)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +141,7 @@ func (s *Server) acceptRaftConnection(connection *tls.Conn) {
 }
 
 // expectServer accepts the named server unless its certificate is revoked.
-func (s *Server) expectServer(name string) pki.Verifier {
+func (s *directoryCache) expectServer(name string) pki.Verifier {
 	return func(identity pki.Identity) error {
 		if s.loadView().IsRevoked(identity) {
 			return fmt.Errorf("the certificate of %s is revoked", identity)

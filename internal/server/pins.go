@@ -38,7 +38,7 @@ type inputUsage struct {
 }
 
 // scanInputs reads the unfinished tasks of tenant, or of all if it is empty.
-func (s *Server) scanInputs(ctx context.Context, tenant string) (*inputUsage, error) {
+func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage, error) {
 	query := &shardpb.Query{Kind: &shardpb.Query_Tasks{Tasks: &storepb.TaskFilter{
 		Tenant: tenant, HasInputs: true, Statuses: []ledgerpb.Status{ledgerpb.Status_STATUS_PENDING, ledgerpb.Status_STATUS_STARTED},
 	}}}
@@ -64,7 +64,7 @@ func (s *Server) scanInputs(ctx context.Context, tenant string) (*inputUsage, er
 }
 
 // lowerPin applies usage to artifact, whose record was read before the scan began.
-func (s *Server) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
+func (s *dataRelay) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage *inputUsage) error {
 	neededUntil := usage.deadlines[artifactName{artifact.Tenant, artifact.Name}]
 	if neededUntil >= artifact.PinnedUntil || artifact.SubmissionDeadline > usage.settledTime {
 		return nil
@@ -79,7 +79,7 @@ func (s *Server) lowerPin(ctx context.Context, artifact *ledgerpb.Object, usage 
 }
 
 // releaseUnusedPin unpins the artifact, if it exists and no unfinished task names it. It waits for submissions in progress.
-func (s *Server) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) error {
+func (s *dataRelay) releaseUnusedPin(ctx context.Context, key *shardpb.ArtifactKey) error {
 	artifact, err := s.findArtifact(ctx, key)
 	if status.Code(err) == codes.NotFound || err == nil && (!s.isUpgraded() || artifact.PinnedUntil == 0) {
 		return nil
@@ -120,9 +120,9 @@ func (s *Server) lowerLedPins(ctx context.Context) error {
 	if len(pinned) == 0 {
 		return nil
 	}
-	usage, err := s.scanInputs(ctx, "")
+	usage, err := s.data.scanInputs(ctx, "")
 	for index := 0; err == nil && index < len(pinned); index++ {
-		err = s.lowerPin(ctx, pinned[index], usage)
+		err = s.data.lowerPin(ctx, pinned[index], usage)
 	}
 	return err
 }

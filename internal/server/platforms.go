@@ -20,15 +20,22 @@ type platformRequest struct {
 	done      chan error
 }
 
+// platformAssigner gives new platforms their shards.
+type platformAssigner struct {
+	*directoryCache
+	// requests queues the platforms that wait for a shard.
+	requests chan platformRequest
+}
+
 // locatePlatforms returns a view in which each of platforms has a shard. A
 // platform gets one at its first contact.
-func (s *Server) locatePlatforms(ctx context.Context, platforms []string) (*directory.View, error) {
+func (s *platformAssigner) locatePlatforms(ctx context.Context, platforms []string) (*directory.View, error) {
 	current := s.loadView()
 	if !slices.ContainsFunc(platforms, func(platform string) bool { _, isKnown := current.Platforms[platform]; return !isKnown }) {
 		return current, nil
 	}
 	request := platformRequest{platforms, make(chan error, 1)}
-	for requests := s.platformRequests; ; {
+	for requests := s.requests; ; {
 		select {
 		case requests <- request:
 			requests = nil
@@ -42,18 +49,18 @@ func (s *Server) locatePlatforms(ctx context.Context, platforms []string) (*dire
 
 // assignPlatforms serves all the waiting platformRequests with one change to
 // the directory, so that a fleet's first start costs a few commits.
-func (s *Server) assignPlatforms() {
+func (s *platformAssigner) assignPlatforms(ctx context.Context) {
 	for {
 		var requests []platformRequest
 		select {
-		case request := <-s.platformRequests:
+		case request := <-s.requests:
 			requests = append(requests, request)
-		case <-s.lifetime.Done():
+		case <-ctx.Done():
 			return
 		}
 		for isDrained := false; !isDrained; {
 			select {
-			case request := <-s.platformRequests:
+			case request := <-s.requests:
 				requests = append(requests, request)
 			default:
 				isDrained = true
@@ -63,7 +70,7 @@ func (s *Server) assignPlatforms() {
 		for _, request := range requests {
 			platforms = append(platforms, request.platforms...)
 		}
-		err := s.commitDirectory(s.lifetime, nil, func(edited directory.Directory) error {
+		err := s.commitDirectory(ctx, nil, func(edited directory.Directory) error {
 			edited.AssignPlatforms(platforms)
 			return nil
 		})
@@ -71,7 +78,7 @@ func (s *Server) assignPlatforms() {
 			request.done <- err
 		}
 		if err == nil {
-			s.pushDirectory(s.lifetime)
+			s.pushDirectory(ctx)
 		}
 	}
 }
@@ -95,7 +102,8 @@ func addPlatform(edited directory.Directory, platform string, shard *uint32) err
 
 func (s *clusterService) AddPlatform(ctx context.Context, request *umbrav1.AddPlatformRequest) (*umbrav1.AddPlatformResponse, error) {
 	var checker convert.Checker
-	if checker.CheckName("platform", request.Platform); checker.Err() != nil {
+	checker.CheckName("platform", request.Platform)
+	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
 	current, err := s.updateDirectory(ctx, newOperatorAudit(ctx, request.Platform), func(edited directory.Directory) error {
@@ -148,9 +156,10 @@ func (s *clusterService) RetirePlatform(ctx context.Context, request *umbrav1.Re
 	return &umbrav1.RetirePlatformResponse{}, err
 }
 
-func (s *Server) listPlatformCells(ctx context.Context, platform string) (shard uint32, cells []*shardpb.CellSummary, err error) {
+func (s *directoryCache) listPlatformCells(ctx context.Context, platform string) (shard uint32, cells []*shardpb.CellSummary, err error) {
 	var checker convert.Checker
-	if checker.CheckName("platform", platform); checker.Err() != nil {
+	checker.CheckName("platform", platform)
+	if checker.Err() != nil {
 		return 0, nil, checker.Err()
 	}
 	if _, err := s.readDirectory(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -21,7 +22,7 @@ import (
 // shard 0 makes every change, and copies the policy to the other shards.
 type policyService struct {
 	umbrav1.UnimplementedPolicyServiceServer
-	*Server
+	policyClient
 }
 
 func (s *policyService) GetPolicy(ctx context.Context, _ *umbrav1.GetPolicyRequest) (*umbrav1.GetPolicyResponse, error) {
@@ -53,18 +54,25 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	return resolved
 }
 
-func (s *Server) requestPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+// policyClient reads policies and quotas, and sends their changes to the leader of shard 0.
+type policyClient struct {
+	*directoryCache
+	escrow     *quota.Escrow
+	findLeader func(ctx context.Context, shard uint32) (string, error)
+}
+
+func (s policyClient) requestPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
 	return callPolicyLeader(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*ledgerpb.Policy, error) {
 		return control.ChangePolicy(ctx, request)
 	})
 }
 
-func callPolicyLeader[Response any](ctx context.Context, s *Server, call func(context.Context, serverpb.ControlServiceClient) (*Response, error)) (*Response, error) {
+func callPolicyLeader[Response any](ctx context.Context, s policyClient, call func(context.Context, serverpb.ControlServiceClient) (*Response, error)) (*Response, error) {
 	leader, err := s.findLeader(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	return callServer(s, leader, func(control serverpb.ControlServiceClient) (*Response, error) {
+	return callServer(s.directoryCache, leader, func(control serverpb.ControlServiceClient) (*Response, error) {
 		return shardclient.CallShard(ctx, 0, func(ctx context.Context) (*Response, error) { return call(ctx, control) })
 	})
 }
@@ -78,7 +86,7 @@ func (s *controlService) ChangePolicy(ctx context.Context, request *serverpb.Cha
 }
 
 // applyPolicyChange runs within quota.Escrow.RunChange.
-func (s *Server) applyPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
+func (s *controlService) applyPolicyChange(ctx context.Context, request *serverpb.ChangePolicyRequest) (*ledgerpb.Policy, error) {
 	switch {
 	case request.Quota != nil:
 		return &ledgerpb.Policy{}, s.escrow.ChangeQuota(ctx, request.Audit, request.Quota.Tenant, func(*ledgerpb.Quota) (*ledgerpb.Quota, error) {

@@ -27,7 +27,7 @@ func (s *tenantService) UpdateQuota(ctx context.Context, request *umbrav1.Update
 	}
 	audit := newOperatorAudit(ctx, target)
 	audit.Target += fmt.Sprintf(" %v %s", request.UpdateMask.Paths, protojson.MarshalOptions{}.Format(convert.ToAPIQuota(named)))
-	return callPolicyLeader(ctx, s.Server, func(ctx context.Context, control serverpb.ControlServiceClient) (*umbrav1.UpdateQuotaResponse, error) {
+	return callPolicyLeader(ctx, s.policyClient, func(ctx context.Context, control serverpb.ControlServiceClient) (*umbrav1.UpdateQuotaResponse, error) {
 		return control.UpdateQuota(ctx, &serverpb.UpdateQuotaRequest{Audit: audit, Update: request})
 	})
 }

@@ -66,7 +66,8 @@ func RestoreBackup(ctx context.Context, config Config, file *backup.File, option
 
 // readSurvivingCredentials returns the newest directory at hand, and the name and hosts of the server that is restored.
 func readSurvivingCredentials(credentialsDirectory string, file *backup.File, lostName string) (known directory.Directory, name string, hosts []string, err error) {
-	if known = file.Directory(); lostName != "" {
+	known = file.Directory()
+	if lostName != "" {
 		return known, lostName, nil, durable.RequireEmpty(credentialsDirectory)
 	}
 	credentials, err := pki.LoadCredentials(credentialsDirectory)

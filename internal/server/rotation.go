@@ -60,7 +60,7 @@ func (l *renewalLog) list() []*serverpb.Renewal {
 
 // collectRenewals joins the logs of the servers that answer.
 func (s *Server) collectRenewals(ctx context.Context) (renewals []*serverpb.Renewal) {
-	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+	for _, answer := range callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
 		return control.GetStatus(ctx, &serverpb.GetStatusRequest{IncludeRenewals: true})
 	}) {
 		renewals = append(renewals, answer.response.GetRenewals()...)

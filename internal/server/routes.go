@@ -23,7 +23,7 @@ func (s *taskService) GetRoutes(ctx context.Context, _ *umbrav1.GetRoutesRequest
 
 // newRoutingHint returns the trailer that lets a client avoid forwarding, or nil
 // if this server leads the home shard or knows no leader of it.
-func (s *Server) newRoutingHint(home uint32) metadata.MD {
+func (s *taskService) newRoutingHint(home uint32) metadata.MD {
 	current := s.loadView()
 	switch leader := current.FindServer(s.router.FindLeader(home)); {
 	case leader == nil || leader.Name == s.name:
@@ -35,7 +35,7 @@ func (s *Server) newRoutingHint(home uint32) metadata.MD {
 	}
 }
 
-func (s *Server) setRoutingHint(ctx context.Context, decided *submission.Entry) {
+func (s *taskService) setRoutingHint(ctx context.Context, decided *submission.Entry) {
 	if hint := s.newRoutingHint(decided.Home); hint != nil {
 		// It fails only for a Connect call, which has no use for the hint.
 		_ = grpc.SetTrailer(ctx, hint)
@@ -52,7 +52,7 @@ func (s *clusterService) RebalanceSlots(ctx context.Context, _ *umbrav1.Rebalanc
 	return response, err
 }
 
-func (s *Server) endSlotMove(ctx context.Context, slotTableVersion uint64) error {
+func (s *directoryCache) endSlotMove(ctx context.Context, slotTableVersion uint64) error {
 	_, err := s.updateDirectory(ctx, nil, func(edited directory.Directory) error {
 		if edited.SlotTableVersion == slotTableVersion {
 			edited.PreviousSlots = nil

@@ -82,38 +82,28 @@ func (c *Config) setDefaults() {
 
 // Server is a running server.
 type Server struct {
+	*directoryCache
+	*ledgerClock
 	config      Config
-	name        string
-	logger      *slog.Logger
-	startedAt   time.Time
 	dataLock    io.Closer
-	credentials *pki.Credentials
 	verifier    *auth.Verifier
 	listener    net.Listener
 	host        *consensus.Host
 	router      *router.Router
 	gateway     *gateway.Gateway
 	metrics     *metrics
-	peers       peerConnections
-	renewals    renewalLog
-	shards      shardclient.Client
 	submissions *submission.Router
 	escrow      *quota.Escrow
+	policies    policyClient
+	platforms   *platformAssigner
+	data        *dataRelay
+	renewals    renewalLog
 	isProbing   [directory.MaxShards]atomic.Bool
-	// ledgerClockOffset is the ledger's time less the milliseconds since startedAt.
-	ledgerClockOffset atomic.Int64
 
-	currentView atomic.Pointer[directory.View]
-	// adoptionMutex orders the replacements of currentView and of the credentials.
-	adoptionMutex sync.Mutex
-	// platformRequests queues the platforms that wait for a shard.
-	platformRequests chan platformRequest
-
-	gate              submissionGate
-	callsInFlight     atomic.Int64
-	tenantLimiter     tenantLimiter
-	publisherWarnings rate.Sometimes
-	isDraining        atomic.Bool
+	gate          submissionGate
+	callsInFlight atomic.Int64
+	tenantLimiter tenantLimiter
+	isDraining    atomic.Bool
 	// lifetime ends the background loops, for which Close waits.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -135,14 +125,15 @@ func Start(config Config) (*Server, error) {
 	})
 	s.registerServices()
 	s.registerPages()
-	if err = s.openReplicas(); err == nil {
+	err = s.openReplicas()
+	if err == nil {
 		s.listener, err = s.config.Listen("tcp", cmp.Or(config.ListenAddress, s.loadView().FindServer(s.name).Address))
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.loops.Go(func() { s.gateway.Serve(s.listener) })
-	s.loops.Go(s.assignPlatforms)
+	s.loops.Go(func() { s.platforms.assignPlatforms(s.lifetime) })
 	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
@@ -178,15 +169,12 @@ func open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{
-		config: config, name: identity.Name, credentials: credentials, dataLock: dataLock,
-		logger:            cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
-		startedAt:         time.Now(),
-		publisherWarnings: rate.Sometimes{Interval: time.Minute},
-		platformRequests:  make(chan platformRequest),
-	}
+	s := &Server{config: config, dataLock: dataLock, ledgerClock: &ledgerClock{startedAt: time.Now()}, directoryCache: &directoryCache{
+		name: identity.Name, credentials: credentials, credentialsDirectory: config.CredentialsDirectory, dial: config.Dial,
+		logger: cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
+	}}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
-	s.ledgerClockOffset.Store(config.Now().UnixMilli())
+	s.recordLedgerTime(config.Now().UnixMilli())
 	s.currentView.Store(directory.NewView(stored))
 	s.verifier = auth.NewVerifier(func(generation uint32) ed25519.PublicKey { return s.loadView().FindTokenKey(generation) })
 	s.metrics = newMetrics(s)
@@ -209,6 +197,9 @@ func open(config Config) (*Server, error) {
 		OnDecision: s.metrics.recordDecision, DrawIndex: rand.IntN, ForEach: shardclient.ForEachShard,
 	}
 	s.escrow = &quota.Escrow{Shards: s.shards, LoadView: s.loadView, ReadDirectory: s.readDirectory, IsLeader: s.leadsFirstShard, Logger: s.logger}
+	s.policies = policyClient{s.directoryCache, s.escrow, s.findLeader}
+	s.platforms = &platformAssigner{s.directoryCache, make(chan platformRequest)}
+	s.data = &dataRelay{s.directoryCache, s.submissions}
 	return s, nil
 }
 
@@ -225,24 +216,30 @@ func lockDataDirectory(path string) (io.Closer, error) {
 }
 
 func (s *Server) registerServices() {
-	umbrav1.RegisterTaskServiceServer(s.gateway, &taskService{Server: s})
-	umbrav1.RegisterArtifactServiceServer(s.gateway, &artifactService{Server: s})
-	umbrav1.RegisterOutputServiceServer(s.gateway, &outputService{Server: s})
-	agentpb.RegisterInputServiceServer(s.gateway, &inputService{Server: s})
-	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{Server: s})
-	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{Server: s})
-	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{Server: s})
-	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{Server: s})
-	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{Server: s})
+	umbrav1.RegisterTaskServiceServer(s.gateway, s.newTaskService())
+	umbrav1.RegisterArtifactServiceServer(s.gateway, &artifactService{dataRelay: s.data})
+	umbrav1.RegisterOutputServiceServer(s.gateway, &outputService{dataRelay: s.data})
+	agentpb.RegisterInputServiceServer(s.gateway, &inputService{dataRelay: s.data})
+	umbrav1.RegisterFleetServiceServer(s.gateway, &fleetService{directoryCache: s.directoryCache})
+	umbrav1.RegisterTelemetryServiceServer(s.gateway, &telemetryService{platformAssigner: s.platforms, publisherWarnings: rate.Sometimes{Interval: time.Minute}})
+	umbrav1.RegisterTenantServiceServer(s.gateway, &tenantService{policyClient: s.policies})
+	umbrav1.RegisterPolicyServiceServer(s.gateway, &policyService{policyClient: s.policies})
+	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
 	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{Server: s})
-	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{Server: s})
-	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{Server: s})
+	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{
+		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, router: s.router, submissions: s.submissions, lifetime: s.lifetime,
+	})
+	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{name: s.name, router: s.router})
 	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{Server: s})
 	serverpb.RegisterControlServiceServer(s.gateway, &controlService{Server: s})
 	grpc_health_v1.RegisterHealthServer(s.gateway, &healthService{Server: s})
 	s.router.RegisterPeerService(s.gateway)
 	s.router.RegisterAgentService(s.gateway)
 	reflection.Register(publicServices{s.gateway})
+}
+
+func (s *Server) newTaskService() *taskService {
+	return &taskService{dataRelay: s.data, ledgerClock: s.ledgerClock, router: s.router, gate: &s.gate, callsInFlight: &s.callsInFlight, isDraining: &s.isDraining}
 }
 
 // publicServices leaves the services among nodes out of reflection's list.

@@ -229,7 +229,7 @@ func TestDataAvoidsAShardWithOnePlatform(t *testing.T) {
 	for _, platform := range []string{"p2", "p3"} {
 		c.publishCells(platform)
 		for index := range 16 {
-			if shard := require.Value(server.findArtifactShard(ctx, &shardpb.ArtifactKey{Name: fmt.Sprint(index)}, true)); shard != 0 {
+			if shard := require.Value(server.data.findArtifactShard(ctx, &shardpb.ArtifactKey{Name: fmt.Sprint(index)}, true)); shard != 0 {
 				t.Errorf("artifact %d is on shard %d, expected 0", index, shard)
 			}
 		}

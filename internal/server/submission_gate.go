@@ -27,7 +27,7 @@ const (
 // use the whole server for refusals. A call therefore waits here, still encoded,
 // and its client cannot retry while it waits. journal/overload.md has the figures.
 //
-// A tenant may hold as many requests as the gate still has room for, so n tenants
+// A tenant may hold as many requests as the gate still has capacity for, so n tenants
 // that flood get 1/(n+1) each, and one that holds nothing never waits. Each waiting
 // tenant thus has a request in progress, whose end admits its next calls.
 // The zero value is valid.
@@ -70,7 +70,7 @@ func (g *submissionGate) acquire(ctx context.Context, origin *caller, requestCou
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	share := g.getShare(origin.claims.Tenant)
-	if share.waiters.Len() == 0 && g.hasRoom(share) {
+	if share.waiters.Len() == 0 && g.hasCapacity(share) {
 		g.addRequests(share, requestCount)
 		return nil
 	}
@@ -111,7 +111,7 @@ func (g *submissionGate) release(origin *caller, requestCount int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	share := g.getShare(origin.claims.Tenant)
-	for g.addRequests(share, -requestCount); share.waiters.Len() > 0 && g.hasRoom(share); {
+	for g.addRequests(share, -requestCount); share.waiters.Len() > 0 && g.hasCapacity(share); {
 		waiter := share.waiters.Remove(share.waiters.Front()).(*gateWaiter)
 		g.addRequests(share, waiter.requestCount)
 		close(waiter.admitted)
@@ -138,7 +138,7 @@ func (g *submissionGate) getShare(tenant string) *gateShare {
 	return g.byTenant[tenant]
 }
 
-func (g *submissionGate) hasRoom(share *gateShare) bool {
+func (g *submissionGate) hasCapacity(share *gateShare) bool {
 	return share.heldCount == 0 || share.heldCount < gateCapacity-g.heldCount
 }
 

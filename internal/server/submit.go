@@ -133,11 +133,11 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 	}
 }
 
-func (s *Server) newOrderedResponse(submissions []submission.Entry) *umbrav1.SubmitTasksResponse {
+func (s *taskService) newOrderedResponse(submissions []submission.Entry) *umbrav1.SubmitTasksResponse {
 	return s.newResponse(len(submissions), func(index int) *submission.Entry { return &submissions[index] })
 }
 
-func (s *Server) newUnorderedResponse(finished []*submission.Entry, firstIndex uint64) *umbrav1.SubmitTasksResponse {
+func (s *taskService) newUnorderedResponse(finished []*submission.Entry, firstIndex uint64) *umbrav1.SubmitTasksResponse {
 	response := s.newResponse(len(finished), func(index int) *submission.Entry { return finished[index] })
 	for index, result := range response.Results {
 		result.RequestIndex = firstIndex + uint64(finished[index].Index)
@@ -145,7 +145,7 @@ func (s *Server) newUnorderedResponse(finished []*submission.Entry, firstIndex u
 	return response
 }
 
-func (s *Server) newResponse(count int, getSubmission func(index int) *submission.Entry) *umbrav1.SubmitTasksResponse {
+func (s *taskService) newResponse(count int, getSubmission func(index int) *submission.Entry) *umbrav1.SubmitTasksResponse {
 	now := s.readLedgerTime().UnixMilli()
 	results := make([]umbrav1.SubmitResult, count)
 	response := &umbrav1.SubmitTasksResponse{Results: make([]*umbrav1.SubmitResult, count)}
@@ -164,7 +164,7 @@ func (s *Server) newResponse(count int, getSubmission func(index int) *submissio
 
 // decideRequests returns each request with its task or its error. Before that,
 // it passes each to finish once, without waiting for another request's shard.
-func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, finish submission.FinishFunc) []submission.Entry {
+func (s *taskService) decideRequests(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, finish submission.FinishFunc) []submission.Entry {
 	origin := getCaller(ctx)
 	submissions := make([]submission.Entry, len(requests))
 	valid := make([]*submission.Entry, 0, len(requests))
@@ -191,7 +191,7 @@ func (s *Server) decideRequests(ctx context.Context, requests []*umbrav1.SubmitT
 }
 
 // submitWithInputs first pins each request's artifacts, which may be on any shard.
-func (s *Server) submitWithInputs(ctx context.Context, submissions []*submission.Entry, finish submission.FinishFunc) {
+func (s *taskService) submitWithInputs(ctx context.Context, submissions []*submission.Entry, finish submission.FinishFunc) {
 	s.pinInputs(ctx, submissions)
 	var pinned []*submission.Entry
 	for _, entry := range submissions {
@@ -204,7 +204,7 @@ func (s *Server) submitWithInputs(ctx context.Context, submissions []*submission
 	s.submissions.SubmitToHomes(ctx, pinned, finish)
 }
 
-func (s *Server) newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledgerpb.SubmitCommand, error) {
+func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTaskRequest) (*ledgerpb.SubmitCommand, error) {
 	key, err := origin.resolveTaskKey(request.Tenant, request.RequestId)
 	if err != nil {
 		return nil, err

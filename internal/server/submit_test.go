@@ -35,7 +35,7 @@ func TestFailedSendEndsASubmitStreamWhoseClientIsSilent(t *testing.T) {
 	c := startTestCluster(t, 1, provision.Options{})
 	stream := refusingStream{ctx: context.WithValue(t.Context(), callerKey{}, &caller{}), batches: make(chan *umbrav1.SubmitTasksRequest, 1)}
 	stream.batches <- &umbrav1.SubmitTasksRequest{}
-	if err := (&taskService{Server: c.nodes["s0"].server}).SubmitTasks(stream); !errors.Is(err, errRevoked) {
+	if err := c.nodes["s0"].server.newTaskService().SubmitTasks(stream); !errors.Is(err, errRevoked) {
 		t.Errorf("SubmitTasks error = %v, expected %v", err, errRevoked)
 	}
 }

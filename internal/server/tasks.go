@@ -5,20 +5,27 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
-// taskService continues in submit.go and watch.go.
+// taskService continues in submit.go, routes.go and watch.go.
 type taskService struct {
 	umbrav1.UnimplementedTaskServiceServer
-	*Server
+	*dataRelay
+	*ledgerClock
+	gate          *submissionGate
+	callsInFlight *atomic.Int64
+	isDraining    *atomic.Bool
+	router        *router.Router
 }
 
 // PlanTask asks an eligible shard with a low deferral rate, since a plan has no request ID and so no home.

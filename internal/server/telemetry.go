@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,7 +23,8 @@ const publicationsPerCommand = 32
 
 type telemetryService struct {
 	umbrav1.UnimplementedTelemetryServiceServer
-	*Server
+	*platformAssigner
+	publisherWarnings rate.Sometimes
 }
 
 // PublishTelemetry commits on every shard that answers, so a shard without a quorum delays no other's cut.
@@ -65,7 +67,7 @@ func (c *caller) getPublisherName() string {
 }
 
 // publishToKnownPlatforms returns the publications whose platform has no shard in current.
-func (s *Server) publishToKnownPlatforms(ctx context.Context, current *directory.View, publications []*ledgerpb.Publication) (unknown []*ledgerpb.Publication, err error) {
+func (s *telemetryService) publishToKnownPlatforms(ctx context.Context, current *directory.View, publications []*ledgerpb.Publication) (unknown []*ledgerpb.Publication, err error) {
 	byShard := make([][]*ledgerpb.Publication, current.ShardCount)
 	for _, publication := range publications {
 		if shard, isKnown := current.Platforms[publication.Platform]; isKnown {

@@ -85,11 +85,13 @@ func (l *tenantLimiter) admitCall(ctx context.Context, origin *caller) (admitted
 		return admittedCall{}, nil
 	}
 	admitted = admittedCall{limiter: l, tenant: tenant}
-	if admitted.meter, err = l.beginCall(ctx, tenant); err != nil {
+	admitted.meter, err = l.beginCall(ctx, tenant)
+	if err != nil {
 		return admittedCall{}, err
 	}
 	if slotCount, isCostly := tenantConcurrency[origin.method]; isCostly {
-		if admitted.releaseSlot, err = l.methodSlots.Acquire(ctx, tenantMethod{tenant, origin.method}, slotCount); err != nil {
+		admitted.releaseSlot, err = l.methodSlots.Acquire(ctx, tenantMethod{tenant, origin.method}, slotCount)
+		if err != nil {
 			admitted.end()
 			return admittedCall{}, status.FromContextError(err).Err()
 		}
@@ -138,7 +140,8 @@ func (l *tenantLimiter) endCall(tenant string, meter *gateway.CallMeter) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	calls := l.byTenant[tenant]
-	if calls.count--; calls.count == 0 {
+	calls.count--
+	if calls.count == 0 {
 		delete(l.byTenant, tenant)
 	}
 }

@@ -22,7 +22,7 @@ const joulesPerWattHour = 3600
 
 type tenantService struct {
 	umbrav1.UnimplementedTenantServiceServer
-	*Server
+	policyClient
 }
 
 func (s *tenantService) SetQuota(ctx context.Context, request *umbrav1.SetQuotaRequest) (*umbrav1.SetQuotaResponse, error) {

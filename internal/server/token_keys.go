@@ -49,7 +49,8 @@ func (s *tokenService) retireTokenKey(ctx context.Context, edited directory.Dire
 				delete(edited.RevokedTokens, info.Id)
 			}
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			break
 		}
 	}

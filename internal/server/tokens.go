@@ -46,7 +46,8 @@ var (
 // tokenService continues in token_keys.go.
 type tokenService struct {
 	umbrav1.UnimplementedTokenServiceServer
-	*Server
+	*directoryCache
+	*ledgerClock
 }
 
 func describeToken(claims *auth.Claims) *umbrav1.TokenInfo {
@@ -123,7 +124,8 @@ func (s *tokenService) issueToken(ctx context.Context, claims *auth.Claims) (*um
 	if info.KeyGeneration != claims.KeyGeneration {
 		return nil, status.Errorf(codes.AlreadyExists, "an earlier attempt of this call created token %s with another token key; make a new call", claims.ID)
 	}
-	if claims.IssuedAt.Time = info.CreatedAt.AsTime(); claims.ExpiresAt != nil {
+	claims.IssuedAt.Time = info.CreatedAt.AsTime()
+	if claims.ExpiresAt != nil {
 		claims.ExpiresAt.Time = info.ExpiresAt.AsTime()
 	}
 	token, err := current.SignToken(claims)
@@ -164,7 +166,8 @@ func (s *tokenService) RevokeToken(ctx context.Context, request *umbrav1.RevokeT
 		ids = append(ids, request.Id)
 	}
 	var checker convert.Checker
-	if checker.CheckCount("ids", len(ids), maxIDsPerRevocation); checker.Err() != nil {
+	checker.CheckCount("ids", len(ids), maxIDsPerRevocation)
+	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
 	expiries := make([]int64, len(ids))

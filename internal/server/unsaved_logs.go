@@ -62,7 +62,8 @@ func (r *logRelay) relayFromCell(ctx context.Context, object *storedObject, logs
 	}
 	var err error
 	for range maxUnsavedLogReads {
-		if err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, 1); err == nil {
+		err = r.relayInstance(ctx, object, logs.Cell, logs.Epoch, 1)
+		if err == nil {
 			return true, ""
 		}
 	}

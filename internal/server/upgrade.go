@@ -28,7 +28,7 @@ func (s *Server) upgradeCluster(ctx context.Context) {
 // isEveryServerReadyToUpgrade also requires that no copy of the directory has reached
 // nextRevision. After a restore one may have, and it would replace the new sealing key.
 func (s *Server) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision uint64) bool {
-	for _, answer := range callEveryServer(ctx, s, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
+	for _, answer := range callEveryServer(ctx, s.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
 		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
 	}) {
 		if answer.response.GetMaxFormatVersion() < directory.FormatVersion || answer.response.Server.GetDirectoryRevision() >= nextRevision {
@@ -38,4 +38,4 @@ func (s *Server) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision u
 	return true
 }
 
-func (s *Server) isUpgraded() bool { return s.loadView().IsUpgraded() }
+func (s *directoryCache) isUpgraded() bool { return s.loadView().IsUpgraded() }

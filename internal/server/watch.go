@@ -30,7 +30,7 @@ const unwatchedSequence = math.MaxUint64
 // its versions stay in order. The cursor holds one sequence a shard; a shard
 // that it lacks was added later, and is read from its start.
 type watcher struct {
-	*Server
+	*taskService
 	request *umbrav1.WatchTasksRequest
 	filter  *storepb.TaskFilter
 	stream  grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]
@@ -42,8 +42,9 @@ type watcher struct {
 
 func (s *taskService) WatchTasks(request *umbrav1.WatchTasksRequest, stream grpc.ServerStreamingServer[umbrav1.WatchTasksResponse]) (err error) {
 	ctx := stream.Context()
-	w := &watcher{Server: s.Server, request: request, stream: stream, sequences: make([]uint64, s.loadView().ShardCount)}
-	if w.filter, err = resolveFilter(ctx, request.Filter); err != nil {
+	w := &watcher{taskService: s, request: request, stream: stream, sequences: make([]uint64, s.loadView().ShardCount)}
+	w.filter, err = resolveFilter(ctx, request.Filter)
+	if err != nil {
 		return err
 	}
 	if request.IncludeCells && getCaller(ctx).role != roleOperator {
@@ -90,7 +91,8 @@ var errResumeWatch = status.Error(codes.Unavailable, "the server is stopping or 
 
 func (w *watcher) startAtPresent(ctx context.Context, shards []uint32) error {
 	if err := shardclient.ForEachShard(uint32(len(w.sequences)), func(shard uint32) error {
-		if w.sequences[shard] = unwatchedSequence; !slices.Contains(shards, shard) {
+		w.sequences[shard] = unwatchedSequence
+		if !slices.Contains(shards, shard) {
 			return nil
 		}
 		result, err := w.shards.Query(ctx, shard, &shardpb.Query{})

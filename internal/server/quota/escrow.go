@@ -108,7 +108,8 @@ func (e *Escrow) ReadAccounts(ctx context.Context, tenant string, shardCount uin
 // readEscrow reads the tenant's accounts, and then its own quota. In that order,
 // a share that is derived from the quota replaces none that was derived from a later one.
 func (e *Escrow) readEscrow(ctx context.Context, tenant string, shardCount uint32) (accounts []Account, own *ledgerpb.Quota, err error) {
-	if accounts, err = e.ReadAccounts(ctx, tenant, shardCount); err == nil {
+	accounts, err = e.ReadAccounts(ctx, tenant, shardCount)
+	if err == nil {
 		own, err = e.ReadTotalQuota(ctx, tenant)
 	}
 	return accounts, own, err
@@ -140,7 +141,8 @@ func (e *Escrow) rebalanceQuota(ctx context.Context, tenant string, shardCount u
 		shares := computeShares(total, accounts, isRaising)
 		if err := shardclient.ForEachShard(shardCount, func(shard uint32) error {
 			// The shard must follow a change of the default weight, or of a default total, by itself.
-			if shares[shard].Weight, shares[shard].Total = own.Weight, own; proto.Equal(shares[shard], stored[shard]) {
+			shares[shard].Weight, shares[shard].Total = own.Weight, own
+			if proto.Equal(shares[shard], stored[shard]) {
 				return nil
 			}
 			return e.setShare(ctx, shard, accounts[shard], shares[shard])

@@ -28,7 +28,8 @@ func hasPointer(result *shardpb.QueryResult) bool {
 func (r *Router) QueryTask(ctx context.Context, key *ledgerpb.TaskKey, query *shardpb.Query) (*shardpb.QueryResult, uint32, error) {
 	result, shard, err := r.queryHome(ctx, key, query)
 	if result.GetReconciling() && len(result.Tasks) == 0 {
-		if err = r.searchShards(ctx, r.LoadView(), &shardpb.TaskKeys{Keys: []*ledgerpb.TaskKey{key}}); err == nil {
+		err = r.searchShards(ctx, r.LoadView(), &shardpb.TaskKeys{Keys: []*ledgerpb.TaskKey{key}})
+		if err == nil {
 			result, shard, err = r.queryHome(ctx, key, query)
 		}
 	}
