@@ -174,7 +174,10 @@ func (c *custodian) planReplicas(now int64, object *ledgerpb.Object, task *ledge
 	})
 	if task.GetMove() == nil {
 		c.addMissingReplicas(now, object, task, ownCell)
-		c.releaseSurplusReplicas(object, ownCell)
+		// Without a known copy or a job that makes one, any replica may be on the disk that returns.
+		if !isLost || ownCell != "" {
+			c.releaseSurplusReplicas(object, ownCell)
+		}
 	}
 	c.sortReplicas(object, ownCell)
 	return c.admitFetches(object, task)
