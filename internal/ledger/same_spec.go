@@ -2,12 +2,21 @@ package ledger
 
 import (
 	"cmp"
+	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
+
+// AnswerResubmission returns the result of submitting spec under the request ID of existing, a task or a pointer.
+func AnswerResubmission(existing *ledgerpb.Task, spec *ledgerpb.Spec) *ledgerpb.Result {
+	if !IsSameSpec(existing.Spec, spec) {
+		return &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, Message: fmt.Sprintf("request_id=%q was submitted with another spec", existing.RequestId)}
+	}
+	return &ledgerpb.Result{Task: existing}
+}
 
 // IsSameSpec reports whether a submission of submitted repeats the one that created stored.
 // A server of 0.1.0 may have converted either of them.

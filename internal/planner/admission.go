@@ -28,10 +28,7 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 // submitTask commits the first decision of a request, or returns the task that an earlier submission created.
 func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb.Result {
 	if existing := p.state.FindTask(command.Tenant, command.RequestId); existing != nil {
-		if !ledger.IsSameSpec(existing.Spec, command.Spec) {
-			return refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "request_id %q is in use with a different spec", command.RequestId)
-		}
-		return &ledgerpb.Result{Task: existing}
+		return ledger.AnswerResubmission(existing, command.Spec)
 	}
 	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
 		return refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)

@@ -3,7 +3,8 @@
 //
 // A call passes the interceptor, which admits its caller. Its handler validates
 // the request with package convert, picks shards from the cached directory, and
-// runs commands and queries through the router. The files, by layer:
+// runs commands and queries through the router. A service holds only the parts
+// that it uses, such as the directoryCache or the dataRelay. The files, by layer:
 //
 // The process
 //   - server.go starts and stops it; peers.go dials the other servers; codec.go selects gRPC's codec.

@@ -128,7 +128,7 @@ type enrollService struct {
 	*Server
 }
 
-func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest) (*enrollpb.Grant, error) {
+func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest) (*enrollpb.Enrollment, error) {
 	origin := getCaller(ctx)
 	join := origin.claims.Join
 	if _, err := pki.ParsePublicKey(request.PublicKey); err != nil {
@@ -167,15 +167,15 @@ func (s *enrollService) Join(ctx context.Context, request *enrollpb.JoinRequest)
 	return enrollment, err
 }
 
-func newGrant(current *directory.View) *enrollpb.Grant {
-	return &enrollpb.Grant{
+func newGrant(current *directory.View) *enrollpb.Enrollment {
+	return &enrollpb.Enrollment{
 		AuthoritiesPem: current.JoinAuthoritiesPEM(), ServerAddresses: current.ListServerAddresses(),
 		TokenPublicKey: current.DeriveTokenPublicKey(), RevokedNodes: current.RevokedNodes,
 	}
 }
 
 // Renew first reads the directory from shard 0: a stale copy could turn a rotation back, or outlive a revocation.
-func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewRequest) (*enrollpb.Grant, error) {
+func (s *enrollService) Renew(ctx context.Context, request *enrollpb.RenewRequest) (*enrollpb.Enrollment, error) {
 	if _, err := s.readDirectory(ctx); err != nil {
 		return nil, err
 	}

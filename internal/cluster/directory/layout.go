@@ -94,13 +94,13 @@ func (d Directory) CountPlatforms() []int {
 // gets platforms only if two are left for it, or if it is to have the cluster's first.
 func (d Directory) AssignPlatforms(platforms []string) {
 	seen := map[string]bool{}
-	newcomers := slices.DeleteFunc(slices.Clone(platforms), func(platform string) bool {
+	unassignedPlatforms := slices.DeleteFunc(slices.Clone(platforms), func(platform string) bool {
 		_, isKnown := d.Platforms[platform]
 		isRepeated := seen[platform]
 		seen[platform] = true
 		return isKnown || isRepeated
 	})
-	platformCounts, spareCount := d.CountPlatforms(), len(newcomers)
+	platformCounts, spareCount := d.CountPlatforms(), len(unassignedPlatforms)
 	for _, count := range platformCounts {
 		if count == 1 {
 			spareCount--
@@ -115,7 +115,7 @@ func (d Directory) AssignPlatforms(platforms []string) {
 			platformCounts[shard] = math.MaxInt
 		}
 	}
-	for _, platform := range newcomers {
+	for _, platform := range unassignedPlatforms {
 		shard := slices.Index(platformCounts, slices.Min(platformCounts))
 		d.Platforms[platform] = uint32(shard)
 		platformCounts[shard]++

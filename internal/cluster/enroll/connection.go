@@ -65,7 +65,8 @@ func (c *Connection) Invoke(ctx context.Context, method string, request, respons
 		if err != nil {
 			return err
 		}
-		if err = cluster.Invoke(ctx, method, request, response, options...); err == nil {
+		err = cluster.Invoke(ctx, method, request, response, options...)
+		if err == nil {
 			return nil
 		}
 		if current, _ := c.getClient(); current == cluster || ctx.Err() != nil {

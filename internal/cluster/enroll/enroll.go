@@ -53,16 +53,16 @@ func Join(ctx context.Context, token, credentialsDirectory string) (*pki.Credent
 		return nil, err
 	}
 	defer cluster.Close()
-	grant, err := enrollpb.NewEnrollServiceClient(cluster).Join(ctx, &enrollpb.JoinRequest{PublicKey: key.PublicDER})
+	enrollment, err := enrollpb.NewEnrollServiceClient(cluster).Join(ctx, &enrollpb.JoinRequest{PublicKey: key.PublicDER})
 	if err != nil {
 		return nil, err
 	}
-	if grant.Directory != nil {
-		if err := (directory.Directory{Directory: grant.Directory}).Save(credentialsDirectory); err != nil {
+	if enrollment.Directory != nil {
+		if err := (directory.Directory{Directory: enrollment.Directory}).Save(credentialsDirectory); err != nil {
 			return nil, err
 		}
 	}
-	return pki.CreateCredentials(credentialsDirectory, applyGrant(pki.Bundle{}, grant, key))
+	return pki.CreateCredentials(credentialsDirectory, applyEnrollment(pki.Bundle{}, enrollment, key))
 }
 
 // RunRenewal keeps the certificate, the trusted authorities, the revocations and
@@ -114,15 +114,15 @@ func checkWithServer(ctx context.Context, credentials *pki.Credentials, dial Dia
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	bundle := credentials.Bundle()
-	grant, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: key.PublicDER, AuthoritiesPem: bundle.AuthoritiesPEM})
+	enrollment, err := enrollpb.NewEnrollServiceClient(connection).Renew(ctx, &enrollpb.RenewRequest{PublicKey: key.PublicDER, AuthoritiesPem: bundle.AuthoritiesPEM})
 	if err != nil {
 		return false, err
 	}
-	if grant.CertificatePem == "" && grant.AuthoritiesPem == bundle.AuthoritiesPEM && bytes.Equal(grant.TokenPublicKey, bundle.TokenPublicKey) &&
-		slices.Equal(grant.ServerAddresses, bundle.ServerAddresses) && maps.Equal(grant.RevokedNodes, bundle.RevokedNodes) {
+	if enrollment.CertificatePem == "" && enrollment.AuthoritiesPem == bundle.AuthoritiesPEM && bytes.Equal(enrollment.TokenPublicKey, bundle.TokenPublicKey) &&
+		slices.Equal(enrollment.ServerAddresses, bundle.ServerAddresses) && maps.Equal(enrollment.RevokedNodes, bundle.RevokedNodes) {
 		return false, nil
 	}
-	err = credentials.Update(applyGrant(bundle, grant, key))
+	err = credentials.Update(applyEnrollment(bundle, enrollment, key))
 	return err == nil, err
 }
 
@@ -136,11 +136,11 @@ func DialServer(address string, credentials *pki.Credentials, verifier pki.Verif
 	return grpc.NewClient("passthrough:///"+address, append(options, overrides...)...)
 }
 
-func applyGrant(bundle pki.Bundle, grant *enrollpb.Grant, key pki.Key) pki.Bundle {
-	if grant.CertificatePem != "" {
-		bundle.CertificatePEM, bundle.KeyPEM = grant.CertificatePem, string(key.PEM)
+func applyEnrollment(bundle pki.Bundle, enrollment *enrollpb.Enrollment, key pki.Key) pki.Bundle {
+	if enrollment.CertificatePem != "" {
+		bundle.CertificatePEM, bundle.KeyPEM = enrollment.CertificatePem, string(key.PEM)
 	}
-	bundle.AuthoritiesPEM, bundle.ServerAddresses, bundle.TokenPublicKey = grant.AuthoritiesPem, grant.ServerAddresses, grant.TokenPublicKey
-	bundle.RevokedNodes = grant.RevokedNodes
+	bundle.AuthoritiesPEM, bundle.ServerAddresses, bundle.TokenPublicKey = enrollment.AuthoritiesPem, enrollment.ServerAddresses, enrollment.TokenPublicKey
+	bundle.RevokedNodes = enrollment.RevokedNodes
 	return bundle
 }

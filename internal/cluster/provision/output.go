@@ -34,7 +34,8 @@ func InitializeInDirectory(outputDirectory string, options Options) (configPath 
 	if err != nil {
 		return "", err
 	}
-	if config.OperatorToken, err = cluster.IssueToken(auth.RoleOperator, "operator"); err != nil {
+	config.OperatorToken, err = cluster.IssueToken(auth.RoleOperator, "operator")
+	if err != nil {
 		return "", err
 	}
 	if err := durable.WriteFile(filepath.Join(outputDirectory, authoritiesName), cluster.AuthoritiesPEM(), 0o644); err != nil {

@@ -123,7 +123,7 @@ func (x *RenewRequest) GetAuthoritiesPem() string {
 	return ""
 }
 
-type Grant struct {
+type Enrollment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if the node is to keep its certificate.
 	CertificatePem  string   `protobuf:"bytes,1,opt,name=certificate_pem,json=certificatePem,proto3" json:"certificate_pem,omitempty"`
@@ -138,20 +138,20 @@ type Grant struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Grant) Reset() {
-	*x = Grant{}
+func (x *Enrollment) Reset() {
+	*x = Enrollment{}
 	mi := &file_cluster_enroll_enrollpb_enroll_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Grant) String() string {
+func (x *Enrollment) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Grant) ProtoMessage() {}
+func (*Enrollment) ProtoMessage() {}
 
-func (x *Grant) ProtoReflect() protoreflect.Message {
+func (x *Enrollment) ProtoReflect() protoreflect.Message {
 	mi := &file_cluster_enroll_enrollpb_enroll_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -163,47 +163,47 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
-func (*Grant) Descriptor() ([]byte, []int) {
+// Deprecated: Use Enrollment.ProtoReflect.Descriptor instead.
+func (*Enrollment) Descriptor() ([]byte, []int) {
 	return file_cluster_enroll_enrollpb_enroll_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Grant) GetCertificatePem() string {
+func (x *Enrollment) GetCertificatePem() string {
 	if x != nil {
 		return x.CertificatePem
 	}
 	return ""
 }
 
-func (x *Grant) GetAuthoritiesPem() string {
+func (x *Enrollment) GetAuthoritiesPem() string {
 	if x != nil {
 		return x.AuthoritiesPem
 	}
 	return ""
 }
 
-func (x *Grant) GetServerAddresses() []string {
+func (x *Enrollment) GetServerAddresses() []string {
 	if x != nil {
 		return x.ServerAddresses
 	}
 	return nil
 }
 
-func (x *Grant) GetTokenPublicKey() []byte {
+func (x *Enrollment) GetTokenPublicKey() []byte {
 	if x != nil {
 		return x.TokenPublicKey
 	}
 	return nil
 }
 
-func (x *Grant) GetDirectory() *directorypb.Directory {
+func (x *Enrollment) GetDirectory() *directorypb.Directory {
 	if x != nil {
 		return x.Directory
 	}
 	return nil
 }
 
-func (x *Grant) GetRevokedNodes() map[string]uint64 {
+func (x *Enrollment) GetRevokedNodes() map[string]uint64 {
 	if x != nil {
 		return x.RevokedNodes
 	}
@@ -221,20 +221,21 @@ const file_cluster_enroll_enrollpb_enroll_proto_rawDesc = "" +
 	"\fRenewRequest\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x01 \x01(\fR\tpublicKey\x12'\n" +
-	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\"\xf5\x02\n" +
-	"\x05Grant\x12'\n" +
+	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\"\xff\x02\n" +
+	"\n" +
+	"Enrollment\x12'\n" +
 	"\x0fcertificate_pem\x18\x01 \x01(\tR\x0ecertificatePem\x12'\n" +
 	"\x0fauthorities_pem\x18\x02 \x01(\tR\x0eauthoritiesPem\x12)\n" +
 	"\x10server_addresses\x18\x03 \x03(\tR\x0fserverAddresses\x12(\n" +
 	"\x10token_public_key\x18\x04 \x01(\fR\x0etokenPublicKey\x128\n" +
-	"\tdirectory\x18\x05 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x12J\n" +
-	"\rrevoked_nodes\x18\x06 \x03(\v2%.umbra.enroll.Grant.RevokedNodesEntryR\frevokedNodes\x1a?\n" +
+	"\tdirectory\x18\x05 \x01(\v2\x1a.umbra.directory.DirectoryR\tdirectory\x12O\n" +
+	"\rrevoked_nodes\x18\x06 \x03(\v2*.umbra.enroll.Enrollment.RevokedNodesEntryR\frevokedNodes\x1a?\n" +
 	"\x11RevokedNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x81\x01\n" +
-	"\rEnrollService\x126\n" +
-	"\x04Join\x12\x19.umbra.enroll.JoinRequest\x1a\x13.umbra.enroll.Grant\x128\n" +
-	"\x05Renew\x12\x1a.umbra.enroll.RenewRequest\x1a\x13.umbra.enroll.GrantBBZ@github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x8b\x01\n" +
+	"\rEnrollService\x12;\n" +
+	"\x04Join\x12\x19.umbra.enroll.JoinRequest\x1a\x18.umbra.enroll.Enrollment\x12=\n" +
+	"\x05Renew\x12\x1a.umbra.enroll.RenewRequest\x1a\x18.umbra.enroll.EnrollmentBBZ@github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpbb\x06proto3"
 
 var (
 	file_cluster_enroll_enrollpb_enroll_proto_rawDescOnce sync.Once
@@ -252,17 +253,17 @@ var file_cluster_enroll_enrollpb_enroll_proto_msgTypes = make([]protoimpl.Messag
 var file_cluster_enroll_enrollpb_enroll_proto_goTypes = []any{
 	(*JoinRequest)(nil),           // 0: umbra.enroll.JoinRequest
 	(*RenewRequest)(nil),          // 1: umbra.enroll.RenewRequest
-	(*Grant)(nil),                 // 2: umbra.enroll.Grant
-	nil,                           // 3: umbra.enroll.Grant.RevokedNodesEntry
+	(*Enrollment)(nil),            // 2: umbra.enroll.Enrollment
+	nil,                           // 3: umbra.enroll.Enrollment.RevokedNodesEntry
 	(*directorypb.Directory)(nil), // 4: umbra.directory.Directory
 }
 var file_cluster_enroll_enrollpb_enroll_proto_depIdxs = []int32{
-	4, // 0: umbra.enroll.Grant.directory:type_name -> umbra.directory.Directory
-	3, // 1: umbra.enroll.Grant.revoked_nodes:type_name -> umbra.enroll.Grant.RevokedNodesEntry
+	4, // 0: umbra.enroll.Enrollment.directory:type_name -> umbra.directory.Directory
+	3, // 1: umbra.enroll.Enrollment.revoked_nodes:type_name -> umbra.enroll.Enrollment.RevokedNodesEntry
 	0, // 2: umbra.enroll.EnrollService.Join:input_type -> umbra.enroll.JoinRequest
 	1, // 3: umbra.enroll.EnrollService.Renew:input_type -> umbra.enroll.RenewRequest
-	2, // 4: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Grant
-	2, // 5: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Grant
+	2, // 4: umbra.enroll.EnrollService.Join:output_type -> umbra.enroll.Enrollment
+	2, // 5: umbra.enroll.EnrollService.Renew:output_type -> umbra.enroll.Enrollment
 	4, // [4:6] is the sub-list for method output_type
 	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name

@@ -33,9 +33,9 @@ const (
 type EnrollServiceClient interface {
 	// Join requires a join token, which it binds to public_key: a repeat with the
 	// same key succeeds, and one with another key fails.
-	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Grant, error)
+	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Enrollment, error)
 	// Renew requires a node's certificate.
-	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Grant, error)
+	Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Enrollment, error)
 }
 
 type enrollServiceClient struct {
@@ -46,9 +46,9 @@ func NewEnrollServiceClient(cc grpc.ClientConnInterface) EnrollServiceClient {
 	return &enrollServiceClient{cc}
 }
 
-func (c *enrollServiceClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Grant, error) {
+func (c *enrollServiceClient) Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*Enrollment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Grant)
+	out := new(Enrollment)
 	err := c.cc.Invoke(ctx, EnrollService_Join_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -56,9 +56,9 @@ func (c *enrollServiceClient) Join(ctx context.Context, in *JoinRequest, opts ..
 	return out, nil
 }
 
-func (c *enrollServiceClient) Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Grant, error) {
+func (c *enrollServiceClient) Renew(ctx context.Context, in *RenewRequest, opts ...grpc.CallOption) (*Enrollment, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Grant)
+	out := new(Enrollment)
 	err := c.cc.Invoke(ctx, EnrollService_Renew_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -74,9 +74,9 @@ func (c *enrollServiceClient) Renew(ctx context.Context, in *RenewRequest, opts 
 type EnrollServiceServer interface {
 	// Join requires a join token, which it binds to public_key: a repeat with the
 	// same key succeeds, and one with another key fails.
-	Join(context.Context, *JoinRequest) (*Grant, error)
+	Join(context.Context, *JoinRequest) (*Enrollment, error)
 	// Renew requires a node's certificate.
-	Renew(context.Context, *RenewRequest) (*Grant, error)
+	Renew(context.Context, *RenewRequest) (*Enrollment, error)
 	mustEmbedUnimplementedEnrollServiceServer()
 }
 
@@ -87,10 +87,10 @@ type EnrollServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedEnrollServiceServer struct{}
 
-func (UnimplementedEnrollServiceServer) Join(context.Context, *JoinRequest) (*Grant, error) {
+func (UnimplementedEnrollServiceServer) Join(context.Context, *JoinRequest) (*Enrollment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
 }
-func (UnimplementedEnrollServiceServer) Renew(context.Context, *RenewRequest) (*Grant, error) {
+func (UnimplementedEnrollServiceServer) Renew(context.Context, *RenewRequest) (*Enrollment, error) {
 	return nil, status.Error(codes.Unimplemented, "method Renew not implemented")
 }
 func (UnimplementedEnrollServiceServer) mustEmbedUnimplementedEnrollServiceServer() {}
