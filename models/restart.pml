@@ -34,7 +34,7 @@ bool has_voted[N];
 byte entries[N];
 
 /* In memory. */
-mtype standing[N] = ACTIVE;
+mtype recovery_state[N] = ACTIVE;
 mtype role[N] = FOLLOWER;
 byte answered[N]; /* who has answered the probe, granted the vote, or acknowledged the entry */
 byte trusted[N];  /* those of answered that were past probing, or active */
@@ -66,7 +66,7 @@ inline observe_term(r, new_term) {
 
 inline restart(r) {
 	become_follower(r);
-	standing[r] = PROBING;
+	recovery_state[r] = PROBING;
 	for (k : 0 .. N - 1) {
 		if
 		:: role[k] == CANDIDATE || role[k] == VERIFYING -> restarted_voters[k] = restarted_voters[k] | (answered[k] & BIT(r))
@@ -95,23 +95,23 @@ proctype replica(byte i) {
 end:
 	do
 	:: d_step { /* End the probing phase. */
-		standing[i] == PROBING && (COUNT(trusted[i]) >= MAJORITY || COUNT(answered[i]) + 1 >= EXTENDED_QUORUM) ->
+		recovery_state[i] == PROBING && (COUNT(trusted[i]) >= MAJORITY || COUNT(answered[i]) + 1 >= EXTENDED_QUORUM) ->
 		become_follower(i);
 		has_voted[i] = true;
 #ifdef WITHOUT_CATCH_UP
-		standing[i] = ACTIVE
+		recovery_state[i] = ACTIVE
 #else
-		standing[i] = CATCHING_UP
+		recovery_state[i] = CATCHING_UP
 #endif
 	}
 	:: d_step { /* Campaign. */
-		i < CANDIDATES && standing[i] != PROBING && role[i] != LEADER && term[i] < MAX_TERM ->
+		i < CANDIDATES && recovery_state[i] != PROBING && role[i] != LEADER && term[i] < MAX_TERM ->
 		become_follower(i);
 		term[i]++;
 		has_voted[i] = true;
 		role[i] = CANDIDATE;
 		answered[i] = BIT(i);
-		trusted[i] = (standing[i] == ACTIVE -> BIT(i) : 0)
+		trusted[i] = (recovery_state[i] == ACTIVE -> BIT(i) : 0)
 	}
 	:: d_step { /* Stop collecting votes, and ping the voters. */
 		role[i] == CANDIDATE && IS_ELECTION_QUORUM(i, answered[i]) ->
@@ -122,7 +122,7 @@ end:
 		role[i] == VERIFYING && IS_ELECTION_QUORUM(i, COUNTED_VOTES(i)) ->
 		become_follower(i);
 		role[i] = LEADER;
-		standing[i] = ACTIVE;
+		recovery_state[i] = ACTIVE;
 		answered[i] = BIT(i);
 		entries[i] = entries[i] | BIT(term[i]);
 		assert(elected_log[term[i]] == 0);
@@ -142,22 +142,22 @@ proctype link(byte i; byte j) {
 end:
 	do
 	:: d_step { /* Probe. */
-		standing[i] == PROBING && !HAS(trusted[i], j) ->
+		recovery_state[i] == PROBING && !HAS(trusted[i], j) ->
 		if
 		:: term[j] > term[i] -> term[i] = term[j]; has_voted[i] = false
 		:: else
 		fi;
 		answered[i] = answered[i] | BIT(j);
-		trusted[i] = trusted[i] | (standing[j] != PROBING -> BIT(j) : 0)
+		trusted[i] = trusted[i] | (recovery_state[j] != PROBING -> BIT(j) : 0)
 	}
 	:: d_step { /* Request a vote. */
-		role[i] == CANDIDATE && standing[j] != PROBING && !HAS(answered[i], j) ->
+		role[i] == CANDIDATE && recovery_state[j] != PROBING && !HAS(answered[i], j) ->
 		observe_term(j, term[i]);
 		if
 		:: term[j] == term[i] && !has_voted[j] && entries[i] >= entries[j] ->
 			has_voted[j] = true;
 			answered[i] = answered[i] | BIT(j);
-			trusted[i] = trusted[i] | (standing[j] == ACTIVE -> BIT(j) : 0)
+			trusted[i] = trusted[i] | (recovery_state[j] == ACTIVE -> BIT(j) : 0)
 		:: else
 		fi
 	}
@@ -166,11 +166,11 @@ end:
 		verified[i] = verified[i] | BIT(j)
 	}
 	:: d_step { /* Append. The follower then holds all that the leader has. */
-		role[i] == LEADER && standing[j] != PROBING && term[j] <= term[i] ->
+		role[i] == LEADER && recovery_state[j] != PROBING && term[j] <= term[i] ->
 		observe_term(j, term[i]);
 		become_follower(j);
 		entries[j] = entries[i];
-		standing[j] = ACTIVE;
+		recovery_state[j] = ACTIVE;
 		answered[i] = answered[i] | BIT(j)
 	}
 	od

@@ -34,8 +34,8 @@ type clockMonitor struct {
 	origin, previousOrigin int64
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
 	step, steppedAt time.Duration
-	// isVouched says that a majority has agreed with origin and none has disagreed since.
-	isVouched bool
+	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
+	isConfirmed bool
 	// isTrusted says that the wall clock also still agrees with origin, or has stepped with the majority.
 	isTrusted bool
 }
@@ -90,21 +90,25 @@ func (n *Node) checkClock(now Instant) {
 		case !peer.clock.agreesWith(origin):
 			disagreeingCount++
 		case peer.pong.GetClockStepNanoseconds() != 0:
-			agreeingCount, steppedCount, peerStep = agreeingCount+1, steppedCount+1, peer.pong.GetClockStepNanoseconds()
+			agreeingCount = agreeingCount + 1
+			steppedCount = steppedCount + 1
+			peerStep = peer.pong.GetClockStepNanoseconds()
 		default:
 			agreeingCount++
 		}
 	}
 	drift := time.Duration(origin - clock.origin)
-	isTrusted := clock.isVouched && step == 0
+	isTrusted := clock.isConfirmed && step == 0
 	switch majority := computeMajority(len(voters)); {
 	case agreeingCount >= majority && isTrusted:
 		clock.origin += int64(max(-maxSlewPerTick, min(drift, maxSlewPerTick)))
 	case steppedCount >= majority && clock.isStepRecent(now):
-		clock.isVouched, isTrusted = true, true
+		clock.isConfirmed, isTrusted = true, true
 	case steppedCount >= majority && clock.origin == 0 && peerStep != 0:
 		// This replica has started during a step, and takes the time that its peers have kept.
-		clock.origin, clock.isVouched, isTrusted = origin-peerStep, true, true
+		clock.origin = origin - peerStep
+		clock.isConfirmed = true
+		isTrusted = true
 	case agreeingCount >= majority && steppedCount+disagreeingCount >= majority && clock.isStepRecent(now):
 		// The next samples of the disagreeing peers may show the same step.
 	case agreeingCount >= majority:
@@ -112,9 +116,11 @@ func (n *Node) checkClock(now Instant) {
 			clock.previousOrigin, clock.step = clock.origin, 0
 			n.logger.Warn("trusted time follows a step of the majority's wall clocks", "step", step)
 		}
-		clock.origin, clock.isVouched, isTrusted = origin, true, true
+		clock.origin = origin
+		clock.isConfirmed = true
+		isTrusted = true
 	case disagreeingCount >= majority:
-		clock.isVouched, isTrusted = false, false
+		clock.isConfirmed, isTrusted = false, false
 	}
 	if clock.isTrusted && !isTrusted {
 		n.logger.Error("the wall clock disagrees with the majority", "drift", drift, "disagreeing_count", disagreeingCount)
@@ -122,7 +128,7 @@ func (n *Node) checkClock(now Instant) {
 	clock.isTrusted = isTrusted
 }
 
-// Now returns the time that a majority has vouched for. On a ready leader it is always
+// Now returns the time that a majority has confirmed. On a ready leader it is always
 // such a time, whatever the local wall clock does. It can step back by as much as the
 // majority's clocks do, and between leaders by up to a second.
 func (n *Node) Now() time.Time { return computeTime(n.clock.origin, n.config.Clock()) }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
@@ -206,9 +207,9 @@ func (c *testCluster) commitValues(prefix string, count int) (values []string) {
 func (c *testCluster) checkValues(expected []string) {
 	c.t.Helper()
 	for _, server := range c.listServers() {
-		ticket := server.group.RequestRead()
+		readID := server.group.RequestRead()
 		waitUntil(c.t, server.name+" is active and has confirmed a read", func() bool {
-			return server.machine.getReadTicket() >= ticket && server.group.Status().Standing == StandingActive
+			return server.machine.getReadTicket() >= readID && server.group.Status().RecoveryState == RecoveryActive
 		})
 		if values := server.machine.getState().Values; !slices.Equal(values, expected) {
 			c.t.Fatalf("server %s has values %q, expected %q", server.name, values, expected)
@@ -246,7 +247,7 @@ func (m *testMachine) handleEvent(group *Group, event Event) {
 			m.readyTerm = event.Term
 		}
 	case EventRead:
-		m.readTicket = event.Ticket
+		m.readTicket = event.ReadID
 	case EventSnapshot:
 		m.state = m.staged
 		group.ReportSnapshotInstalled()
@@ -280,7 +281,7 @@ func (s testSnapshot) Position() Position { return s.position }
 
 func (testSnapshot) Close() error { return nil }
 
-func (m *testMachine) OpenSnapshot() (Snapshot, error) {
+func (m *testMachine) OpenSnapshot() (raftlog.Snapshot, error) {
 	state := m.getState()
 	snapshot := testSnapshot{&bytes.Buffer{}, state.Applied}
 	return snapshot, gob.NewEncoder(snapshot).Encode(state)

@@ -16,4 +16,21 @@
 //     Discard speculative state at the next EventLeadership.
 //  4. Call [Group.ReportDurable] after each flush. The log is the state
 //     machine's write-ahead log and is compacted only up to that index.
+//
+// # Assumptions about etcd/raft
+//
+// Raft does not document the following. Check each against its source before an
+// upgrade, and run the simulation. Its own log is at the debug level.
+//
+//   - A follower that is never ticked keeps its leader's lease until ForgetLeader, and draws no random timeout that matters.
+//   - A vote response may be stepped late, this replica's own included ([Node.finishRoundIfWon]).
+//   - Any message with a higher term, MsgForgetLeader included, makes a replica a follower in that term ([Node.raiseTerm]).
+//   - A heartbeat from raft.None advances the commit index and sets no leader ([Node.commitNewestMembership]).
+//   - A heartbeat's commit index is not checked against the log ([Node.limitHeartbeatCommit]).
+//   - A follower's Progress.Match never decreases within a term ([Node.compareWithLeader]).
+//   - A heartbeat response from a probed follower causes an append, or a snapshot if Storage.Term fails ([Node.replaceLostLog]).
+//   - An append keeps the entry pointers that Storage.Entries returned, and reads only their index, term and size ([storedEntries]).
+//   - Storage.Entries may return no entries for an append ([logStorage.Entries]).
+//   - The snapshot that is sent may be later than the one that Storage.Snapshot described ([Node.BeginSnapshot]).
+//   - A leader that is the only voter answers reads before it has committed an entry of its term ([Node.canAnswerReads]).
 package consensus

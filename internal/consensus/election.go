@@ -31,50 +31,50 @@ const (
 // counts was followed by a moment at which a whole majority had reached the term,
 // and any later confirmation meets that majority.
 type election struct {
-	leaderHeardAt time.Duration
-	// challengeDeadline, if not zero, is when a suspected leader must have been heard.
-	challengeDeadline time.Duration
-	formerLeader      string
+	leaderMessageAt time.Duration
+	// probeDeadline, if not zero, is when a suspected leader must have sent a message.
+	probeDeadline time.Duration
+	formerLeader  string
 	// ignoredPreVote is the latest one that arrived while this replica still had a leader.
 	ignoredPreVote *raftpb.Message
 	campaignAt     time.Duration
 	// preVoteInterval and voteTimeout grow with each failed attempt.
 	preVoteInterval time.Duration
 	voteTimeout     time.Duration
-	grants          []grant
+	votes           []vote
 }
 
-type grant struct {
+type vote struct {
 	voter    string
 	header   *consensuspb.Header
 	response *raftpb.Message
-	// nextPing is the sequence of the first ping sent after the grant arrived.
+	// nextPing is the sequence of the first ping sent after the vote arrived.
 	nextPing uint64
 }
 
-func isVoteGrant(message *raftpb.Message) bool {
+func isGrantedVote(message *raftpb.Message) bool {
 	return (message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp) && !message.GetReject()
 }
 
 func (n *Node) tickElection() {
 	switch {
-	case n.recovery.standing == StandingProbing:
+	case n.recovery.state == RecoveryProbing:
 	case n.leader != "":
-		deadline := n.election.challengeDeadline
-		if n.uptime-n.election.leaderHeardAt >= electionTimeout || deadline != 0 && n.uptime >= deadline {
-			n.abandonLeader()
+		deadline := n.election.probeDeadline
+		if n.uptime-n.election.leaderMessageAt >= electionTimeout || deadline != 0 && n.uptime >= deadline {
+			n.forgetLeader()
 		}
 	default:
 		n.campaignIfDue()
 	}
 }
 
-// abandonLeader ends the leader's lease on this replica, so that it grants pre-votes,
+// forgetLeader ends the leader's lease on this replica, so that it grants pre-votes,
 // including one from a peer that noticed the failure a moment earlier.
-func (n *Node) abandonLeader() {
+func (n *Node) forgetLeader() {
 	preVote := n.election.ignoredPreVote
 	_ = n.raft.ForgetLeader() // fails only for a leader
-	n.advance()
+	n.advanceRaft()
 	if preVote != nil {
 		n.stepRaft(preVote)
 		n.adjustCampaignTime(preVote)
@@ -104,7 +104,7 @@ func (n *Node) computeRank() (rank int) {
 			break
 		}
 		peer := n.peers.getPeer(name)
-		if n.recovery.standing != StandingActive && n.isReachable(peer) || n.isHealthy(peer) && peer.pong.GetClockTrusted() {
+		if n.recovery.state != RecoveryActive && n.isReachable(peer) || n.isHealthy(peer) && peer.pong.GetClockTrusted() {
 			rank++
 		}
 	}
@@ -134,7 +134,7 @@ func (n *Node) campaignIfDue() {
 	// had not yet seen the leader's connection close.
 	election.preVoteInterval = min(max(election.preVoteInterval*5/4, TickInterval/2), maxPreVoteInterval)
 	election.campaignAt = n.uptime + n.addJitter(election.preVoteInterval)
-	election.grants = nil
+	election.votes = nil
 	_ = n.raft.Campaign() // Raft declines while a membership change is unapplied
 }
 
@@ -142,15 +142,16 @@ func (n *Node) campaignIfDue() {
 // skips the turn of a peer whose log is too short.
 func (n *Node) adjustCampaignTime(request *raftpb.Message) {
 	election := &n.election
-	isLogShorter := Position{Index: request.GetIndex(), Term: request.GetLogTerm()}.isBefore(n.last)
+	isLogShorter := Position{Index: request.GetIndex(), Term: request.GetLogTerm()}.IsBefore(n.last)
 	switch request.GetType() {
 	case raftpb.MsgPreVote:
-		// Only once, so that a hopeless candidate cannot postpone others forever.
+		// Only once, so that a candidate that cannot win cannot postpone others forever.
 		interval := n.computeRankInterval()
 		if election.preVoteInterval != 0 || election.campaignAt > n.uptime+interval {
 			return
 		}
-		if election.preVoteInterval = TickInterval; isLogShorter {
+		election.preVoteInterval = TickInterval
+		if isLogShorter {
 			election.campaignAt = n.uptime
 			n.campaignIfDue()
 		} else {
@@ -158,7 +159,7 @@ func (n *Node) adjustCampaignTime(request *raftpb.Message) {
 		}
 	case raftpb.MsgVote:
 		if n.raft.BasicStatus().GetVote() == request.GetFrom() {
-			n.advance()
+			n.advanceRaft()
 			election.campaignAt = max(election.campaignAt, n.uptime+n.extendVoteTimeout())
 		}
 	}
@@ -179,46 +180,46 @@ func (n *Node) recordRejection(response *raftpb.Message) {
 	}
 }
 
-func (n *Node) isCurrentGrant(response *raftpb.Message) bool {
+func (n *Node) isCurrentVote(response *raftpb.Message) bool {
 	if response.GetType() == raftpb.MsgPreVoteResp {
 		return n.role == raft.StatePreCandidate && response.GetTerm() == n.state.Term+1
 	}
 	return n.role == raft.StateCandidate && response.GetTerm() == n.state.Term
 }
 
-func (n *Node) recordGrant(voter string, header *consensuspb.Header, response *raftpb.Message) {
+func (n *Node) recordVote(voter string, header *consensuspb.Header, response *raftpb.Message) {
 	election := &n.election
-	if !n.isCurrentGrant(response) || slices.ContainsFunc(election.grants, func(g grant) bool { return g.voter == voter }) {
+	if !n.isCurrentVote(response) || slices.ContainsFunc(election.votes, func(v vote) bool { return v.voter == voter }) {
 		return
 	}
-	election.grants = append(election.grants, grant{voter, header, response, n.peers.pingSequence + 1})
-	if n.role == raft.StateCandidate && n.isElectionQuorum(election.grants) {
+	election.votes = append(election.votes, vote{voter, header, response, n.peers.pingSequence + 1})
+	if n.role == raft.StateCandidate && n.isElectionQuorum(election.votes) {
 		n.sendPings()
 	}
-	n.countGrants()
+	n.finishRoundIfWon()
 }
 
-// countGrants passes the grants to Raft if they win the current round.
-func (n *Node) countGrants() {
-	winning := n.election.grants
+// finishRoundIfWon passes the votes to Raft if they win the current round.
+func (n *Node) finishRoundIfWon() {
+	winning := n.election.votes
 	if n.role == raft.StateCandidate {
 		winning = n.findVerifiedQuorum()
 	}
 	if len(winning) == 0 || !n.isElectionQuorum(winning) {
 		return
 	}
-	n.election.grants = nil
-	for _, grant := range winning {
-		n.stepRaft(grant.response)
+	n.election.votes = nil
+	for _, vote := range winning {
+		n.stepRaft(vote.response)
 	}
 }
 
-// findVerifiedQuorum returns a quorum of grants that all arrived before a ping
+// findVerifiedQuorum returns a quorum of votes that all arrived before a ping
 // which all of their voters have answered, or nil.
-func (n *Node) findVerifiedQuorum() []grant {
-	grants := n.election.grants
-	for i, latest := range grants {
-		verified := slices.DeleteFunc(slices.Clone(grants[:i+1]), func(g grant) bool { return !n.isVerified(g, latest.nextPing) })
+func (n *Node) findVerifiedQuorum() []vote {
+	votes := n.election.votes
+	for i, latest := range votes {
+		verified := slices.DeleteFunc(slices.Clone(votes[:i+1]), func(v vote) bool { return !n.isVerified(v, latest.nextPing) })
 		if n.isElectionQuorum(verified) {
 			return verified
 		}
@@ -226,18 +227,18 @@ func (n *Node) findVerifiedQuorum() []grant {
 	return nil
 }
 
-func (n *Node) isVerified(g grant, pingSequence uint64) bool {
-	peer := n.peers.getPeer(g.voter)
+func (n *Node) isVerified(v vote, pingSequence uint64) bool {
+	peer := n.peers.getPeer(v.voter)
 	// The logs are compared again in case the vote was for an earlier incarnation of this replica.
-	return g.voter == n.name || peer.pong.GetPingSequence() >= pingSequence &&
-		peer.header.GetIncarnation() == g.header.GetIncarnation() && !n.last.isBefore(peer.getLastPosition())
+	return v.voter == n.name || peer.pong.GetPingSequence() >= pingSequence &&
+		peer.header.GetIncarnation() == v.header.GetIncarnation() && !n.last.IsBefore(peer.getLastPosition())
 }
 
-func (n *Node) isElectionQuorum(grants []grant) bool {
-	if !slices.ContainsFunc(grants, func(g grant) bool { return g.voter == n.name }) {
+func (n *Node) isElectionQuorum(votes []vote) bool {
+	if !slices.ContainsFunc(votes, func(v vote) bool { return v.voter == n.name }) {
 		return false
 	}
-	count := countVotes(n.membership, grants)
+	count := countVotes(n.membership, votes)
 	if count.total < computeMajority(count.voterCount) {
 		return false
 	}
@@ -245,34 +246,38 @@ func (n *Node) isElectionQuorum(grants []grant) bool {
 		return true
 	}
 	// A rollback may have taken this replica's membership back too.
-	return count.hasExtendedQuorum() && countVotes(n.newestMembership, grants).hasExtendedQuorum() && !n.hasBetterCandidate()
+	return count.hasExtendedQuorum() && countVotes(n.newestMembership, votes).hasExtendedQuorum() && !n.hasBetterCandidate()
 }
 
-func countVotes(membership *consensuspb.Membership, grants []grant) tally {
-	count := tally{voterCount: len(membership.GetVoters())}
-	for _, grant := range grants {
-		if isVoter(membership, grant.voter) {
-			count.add(Standing(grant.header.GetStanding()) == StandingActive, grant.header.GetLogLost())
+func countVotes(membership *consensuspb.Membership, votes []vote) voteCount {
+	count := voteCount{voterCount: len(membership.GetVoters())}
+	for _, vote := range votes {
+		if isVoter(membership, vote.voter) {
+			count.add(RecoveryState(vote.header.GetRecoveryState()) == RecoveryActive, vote.header.GetLogLost())
 		}
 	}
 	return count
 }
 
 // hasBetterCandidate reports whether a reachable voter has a more recent log. An
-// extended quorum yields to it, so that two rollbacks among five replicas lose
+// extended quorum waits for it, so that two rollbacks among five replicas lose
 // nothing as long as the other three answer.
 func (n *Node) hasBetterCandidate() bool {
 	return slices.ContainsFunc(n.membership.GetVoters(), func(name string) bool {
 		peer := n.peers.getPeer(name)
-		return !n.isSilent(peer) && peer.pong.GetDiskHealthy() && n.last.isBefore(peer.getLastPosition())
+		return !n.isUnresponsive(peer) && peer.pong.GetDiskHealthy() && n.last.IsBefore(peer.getLastPosition())
 	})
 }
 
 // observeRaftState follows Raft's changes of term, role and leader.
 func (n *Node) observeRaftState(ready raft.Ready) {
-	oldTerm, oldRole, oldLeader := n.state.Term, n.role, n.leader
+	oldTerm := n.state.Term
+	oldRole := n.role
+	oldLeader := n.leader
 	if hardState := ready.HardState; hardState != nil {
-		n.state.Term, n.state.Vote, n.state.Commit = hardState.GetTerm(), hardState.GetVote(), hardState.GetCommit()
+		n.state.Term = hardState.GetTerm()
+		n.state.Vote = hardState.GetVote()
+		n.state.Commit = hardState.GetCommit()
 	}
 	if ready.SoftState != nil {
 		n.role, n.leader = ready.RaftState, n.peers.getName(ready.Lead)
@@ -281,10 +286,14 @@ func (n *Node) observeRaftState(ready raft.Ready) {
 		return
 	}
 	election := &n.election
-	election.grants, election.challengeDeadline, election.ignoredPreVote = nil, 0, nil
+	election.votes = nil
+	election.probeDeadline = 0
+	election.ignoredPreVote = nil
 	switch {
 	case n.leader != "":
-		election.preVoteInterval, election.voteTimeout, election.campaignAt = 0, 0, math.MaxInt64
+		election.preVoteInterval = 0
+		election.voteTimeout = 0
+		election.campaignAt = math.MaxInt64
 		n.acceptLeader()
 	case n.role == raft.StateCandidate:
 		election.campaignAt = n.uptime + n.extendVoteTimeout()
@@ -293,7 +302,7 @@ func (n *Node) observeRaftState(ready raft.Ready) {
 		n.scheduleCampaign()
 	}
 	if oldRole == raft.StateLeader && n.leader == "" && (n.state.Term == oldTerm || n.state.Vote == raft.None) {
-		n.broadcastResignation(oldTerm)
+		n.broadcastStepDown(oldTerm)
 	}
 	n.announceLeadership()
 }

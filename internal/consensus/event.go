@@ -3,31 +3,21 @@ package consensus
 import (
 	"errors"
 	"io"
+
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 )
 
 // GroupID identifies a Raft group among those that share a transport.
 type GroupID uint32
 
-// Position identifies a log entry. The zero Position is an empty state machine.
-type Position struct {
-	Index uint64
-	Term  uint64
-}
-
-// isBefore reports whether a log that ends at p is less up to date than one
-// that ends at other.
-func (p Position) isBefore(other Position) bool {
-	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
-}
-
-// MaxEntryBytes is the largest proposal.
-const MaxEntryBytes = 64 << 20
+// Position identifies a log entry.
+type Position = raftlog.Position
 
 var (
 	// ErrNotLeader means that the replica is not the ready leader of the given
 	// term. It accepts no later proposal in that term either.
 	ErrNotLeader = errors.New("replica is not the leader")
-	// ErrEntryTooLarge means that a proposal exceeds MaxEntryBytes.
+	// ErrEntryTooLarge means that a proposal exceeds raftlog.MaxEntryBytes.
 	ErrEntryTooLarge = errors.New("entry is too large")
 	// ErrUnsafe means that an operation would endanger the quorum now, and may
 	// succeed later.
@@ -51,11 +41,11 @@ const (
 	EventEntry EventKind = iota + 1
 	// EventLeadership reports that Leader (empty if unknown) leads Term. Ready
 	// means that this replica is that leader, that an entry of Term has been
-	// delivered, and that a majority vouches for its clock. A replica is ready at
+	// delivered, and that a majority confirms its clock. A replica is ready at
 	// most once in a term.
 	EventLeadership
 	// EventRead reports that the entries delivered so far include every entry
-	// that was committed when RequestRead returned Ticket or any lower ticket.
+	// that was committed when RequestRead returned ReadID or any lower read ID.
 	EventRead
 	// EventSnapshot instructs the state machine to replace its whole state,
 	// atomically and durably, with the staged snapshot at Index and Term, and
@@ -71,7 +61,7 @@ type Event struct {
 	Data   []byte
 	Leader string
 	Ready  bool
-	Ticket uint64
+	ReadID uint64
 }
 
 // SnapshotStore is the state machine's side of a snapshot transfer. A Host calls
@@ -79,18 +69,10 @@ type Event struct {
 type SnapshotStore interface {
 	// OpenSnapshot returns a consistent view of the applied state. The state
 	// need not be durable, but must include the last index given to ReportDurable.
-	OpenSnapshot() (Snapshot, error)
+	OpenSnapshot() (raftlog.Snapshot, error)
 	// StageSnapshot reads what Snapshot.WriteTo wrote, up to io.EOF, into a
 	// staging area, and replaces any snapshot staged before. It leaves the live
 	// state alone: an EventSnapshot follows if the snapshot is to be installed.
 	// Calls do not overlap each other or an installation.
 	StageSnapshot(position Position, source io.Reader) error
-}
-
-// Snapshot is a consistent view of a state machine.
-type Snapshot interface {
-	// Position returns the last entry that the snapshot includes.
-	Position() Position
-	io.WriterTo
-	io.Closer
 }

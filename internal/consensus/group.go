@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
 )
 
@@ -43,8 +44,8 @@ type Group struct {
 	workers       sync.WaitGroup
 	close         func() error
 
-	eventsReady chan struct{}
-	writeReady  chan struct{}
+	eventsReady wait.Signal
+	writeReady  wait.Signal
 	// compactions passes successful writes that make segments obsolete to runSegmentRemover.
 	compactions chan *Write
 	// stagingMutex admits one incoming snapshot at a time.
@@ -87,8 +88,8 @@ func openGroup(host *Host, config GroupConfig) (*Group, error) {
 		host:            host,
 		config:          config,
 		directoryLock:   directoryLock,
-		eventsReady:     make(chan struct{}, 1),
-		writeReady:      make(chan struct{}, 1),
+		eventsReady:     wait.NewSignal(),
+		writeReady:      wait.NewSignal(),
 		compactions:     make(chan *Write, 1),
 		node:            node,
 		snapshotSenders: map[string]context.CancelFunc{},
@@ -98,8 +99,8 @@ func openGroup(host *Host, config GroupConfig) (*Group, error) {
 	return g, nil
 }
 
-// update runs change on the node, unless the group is closed, and dispatches its output.
-func (g *Group) update(change func(*Node)) {
+// updateNode runs change on the node, unless the group is closed, and dispatches its output.
+func (g *Group) updateNode(change func(*Node)) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isClosed {
@@ -108,40 +109,33 @@ func (g *Group) update(change func(*Node)) {
 	change(g.node)
 	g.clockOrigin.Store(g.node.clock.origin)
 	// The goroutine that is woken last runs next on this thread, without waiting for
-	// another. A follower's sync ends after the leader's, so messages beat the write.
+	// another. A follower's sync ends after the leader's, so the messages are dispatched after the write.
 	if g.node.HasWrite() {
-		signal(g.writeReady)
+		g.writeReady.Notify()
 	}
 	for _, message := range g.node.takeUnloadedMessages() {
 		g.host.sendMessage(message)
 	}
 	if g.node.HasEvents() {
-		signal(g.eventsReady)
+		g.eventsReady.Notify()
 	}
 	for _, name := range g.node.TakeSnapshotRequests() {
 		g.startSnapshotSender(name)
 	}
 }
 
-// inspect returns the result of a query that does not change the node.
-func inspect[T any](g *Group, query func(*Node) T) T {
+// inspectNode returns the result of a query that does not change the node.
+func inspectNode[T any](g *Group, query func(*Node) T) T {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return query(g.node)
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 func (g *Group) runTicker() {
 	ticker := time.NewTicker(TickInterval)
 	defer ticker.Stop()
 	for {
-		g.update((*Node).Tick)
+		g.updateNode((*Node).Tick)
 		select {
 		case <-g.ctx.Done():
 			return
@@ -153,14 +147,15 @@ func (g *Group) runTicker() {
 func (g *Group) runWriter() {
 	var write *Write
 	for g.ctx.Err() == nil {
-		g.update(func(node *Node) {
+		g.updateNode(func(node *Node) {
 			if write != nil {
 				node.CompleteWrite(write)
 			}
 			write = node.TakeWrite()
 		})
 		if write != nil {
-			if write.Execute(); write.err == nil && write.firstSegment != 0 {
+			write.Execute()
+			if write.err == nil && write.firstSegment != 0 {
 				// A compaction that still waits is superseded by this one.
 				select {
 				case <-g.compactions:
@@ -194,7 +189,7 @@ func (g *Group) runSegmentRemover() {
 // Propose is [Node.Propose]. It does not block.
 func (g *Group) Propose(term uint64, data []byte) error {
 	err := ErrClosed
-	g.update(func(node *Node) { err = node.Propose(term, data) })
+	g.updateNode(func(node *Node) { err = node.Propose(term, data) })
 	return err
 }
 
@@ -203,57 +198,55 @@ func (g *Group) EventsReady() <-chan struct{} { return g.eventsReady }
 
 // TakeEvents returns the pending events, in order.
 func (g *Group) TakeEvents() (events []Event) {
-	g.update(func(node *Node) { events = node.TakeEvents() })
+	g.updateNode(func(node *Node) { events = node.TakeEvents() })
 	return events
 }
 
 // RequestRead is [Node.RequestRead].
-func (g *Group) RequestRead() (ticket uint64) {
-	g.update(func(node *Node) { ticket = node.RequestRead() })
-	return ticket
+func (g *Group) RequestRead() (readID uint64) {
+	g.updateNode(func(node *Node) { readID = node.RequestRead() })
+	return readID
 }
 
 // ReportDurable allows compaction up to index.
 func (g *Group) ReportDurable(index uint64) {
-	g.update(func(node *Node) { node.ReportDurable(index) })
+	g.updateNode(func(node *Node) { node.ReportDurable(index) })
 }
 
 // ReportSnapshotInstalled answers an EventSnapshot.
-func (g *Group) ReportSnapshotInstalled() { g.update((*Node).ReportSnapshotInstalled) }
+func (g *Group) ReportSnapshotInstalled() { g.updateNode((*Node).ReportSnapshotInstalled) }
 
 // Now is [Node.Now].
 func (g *Group) Now() time.Time { return computeTime(g.clockOrigin.Load(), g.host.readClock()) }
 
 // Status returns this replica's view of the group.
-func (g *Group) Status() Status { return inspect(g, (*Node).Status) }
+func (g *Group) Status() Status { return inspectNode(g, (*Node).Status) }
 
 // Leader returns the known leader, or an empty string.
-func (g *Group) Leader() string { return inspect(g, (*Node).Leader) }
+func (g *Group) Leader() string { return inspectNode(g, (*Node).Leader) }
 
 // CheckRestart returns an error that wraps ErrUnsafe if the group needs the named
-// server for its quorum. It asks the members, and may wait half a second for a silent one.
+// server for its quorum. It asks the members, and may wait half a second for an unresponsive one.
 func (g *Group) CheckRestart(name string) error {
-	survey := g.beginSurvey()
-	return g.pollUntilDone(context.Background(), func(node *Node) (bool, error) { return node.CheckRestart(name, survey) })
+	round := g.beginPingRound()
+	return g.pollUntilDone(context.Background(), func(node *Node) (bool, error) { return node.CheckRestart(name, round) })
 }
 
-func (g *Group) beginSurvey() (survey Survey) {
-	g.update(func(node *Node) { survey = node.BeginSurvey() })
-	return survey
+func (g *Group) beginPingRound() (round PingRound) {
+	g.updateNode(func(node *Node) { round = node.BeginPingRound() })
+	return round
 }
 
 // pollUntilDone calls attempt once a tick until it is done or fails.
 func (g *Group) pollUntilDone(ctx context.Context, attempt func(*Node) (isDone bool, err error)) error {
 	for {
 		isDone, err := false, ErrClosed
-		g.update(func(node *Node) { isDone, err = attempt(node) })
+		g.updateNode(func(node *Node) { isDone, err = attempt(node) })
 		if isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, TickInterval) {
 			return ctx.Err()
-		case <-time.After(TickInterval):
 		}
 	}
 }
@@ -263,7 +256,7 @@ func (g *Group) pollUntilDone(ctx context.Context, attempt func(*Node) (isDone b
 func (g *Group) TransferLeadership(ctx context.Context, target string) error {
 	var oldTerm uint64
 	err := ErrClosed
-	g.update(func(node *Node) { oldTerm, err = node.state.Term, node.TransferLeadership(target) })
+	g.updateNode(func(node *Node) { oldTerm, err = node.state.Term, node.TransferLeadership(target) })
 	if err != nil || target == g.host.config.Name {
 		return err
 	}
@@ -279,8 +272,8 @@ func (g *Group) TransferLeadership(ctx context.Context, target string) error {
 }
 
 func (g *Group) changeMembership(ctx context.Context, change MembershipChange, name string) error {
-	survey := g.beginSurvey()
-	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name, survey) })
+	round := g.beginPingRound()
+	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name, round) })
 }
 
 // AddLearner adds a non-voting member. Like the other membership changes, it works
@@ -304,8 +297,8 @@ func (g *Group) RemoveMember(ctx context.Context, name string) error {
 func (g *Group) Close() error { return g.close() }
 
 func (g *Group) stop() error {
-	g.update(func(node *Node) {
-		node.Resign()
+	g.updateNode(func(node *Node) {
+		node.StepDown()
 		g.isClosed = true
 		g.cancel()
 	})

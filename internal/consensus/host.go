@@ -121,7 +121,7 @@ func (h *Host) removeGroup(id GroupID) {
 func (h *Host) deliverMessage(message Message) {
 	id := GroupID(message.Header.GetGroup())
 	if group := h.getGroup(id); group != nil {
-		group.update(func(node *Node) { node.Step(message) })
+		group.updateNode(func(node *Node) { node.Step(message) })
 		return
 	}
 	if h.config.OnUnknownGroup == nil || !isMember(message.Header.GetPing().GetMembership(), h.config.Name) {
@@ -137,7 +137,7 @@ func (h *Host) deliverMessage(message Message) {
 
 func (h *Host) reportPeerDown(name string) {
 	for _, group := range h.listGroups() {
-		group.update(func(node *Node) { node.ReportPeerDown(name) })
+		group.updateNode(func(node *Node) { node.ReportPeerDown(name) })
 	}
 }
 

@@ -111,7 +111,7 @@ func TestFollowerCatchesUpOnEvictedEntries(t *testing.T) {
 			segments, err := filepath.Glob(filepath.Join(leader.directory, logDirectoryName, "*.wal"))
 			require.NoError(t, errors.Join(err, os.Truncate(segments[len(segments)/2], 0)))
 		}
-		leader.group.update((*Node).Tick)
+		leader.group.updateNode((*Node).Tick)
 
 		victim = cluster.restartServer(victim)
 
@@ -139,7 +139,7 @@ func TestLargeSnapshotIsNotRepeated(t *testing.T) {
 
 	expected = append(expected, cluster.commitValues(strings.Repeat("y", int(smallLimits.MaxRetainedBytes)), 10)...)
 	leader, _ := cluster.waitForLeader()
-	leader.group.update((*Node).Tick)
+	leader.group.updateNode((*Node).Tick)
 	finishTransfer()
 
 	cluster.checkValues(expected)

@@ -35,9 +35,9 @@ func (n *Node) acceptLeader() {
 	n.leadership.heartbeatAt, n.leadership.transferDeadline = n.uptime+heartbeatInterval, 0
 	n.reads.retryAt = 0
 	switch {
-	case n.recovery.standing == StandingActive:
+	case n.recovery.state == RecoveryActive:
 	case n.isLeader():
-		n.activate()
+		n.activateReplica()
 	default:
 		n.sendPings()
 	}
@@ -92,19 +92,19 @@ func (n *Node) hasFasterMajority() bool {
 func (n *Node) stepDown(reason string) {
 	n.logger.Warn("stepping down", "term", n.state.Term, "reason", reason)
 	n.raiseTerm(n.state.Term + 1)
-	n.advance()
+	n.advanceRaft()
 }
 
-// Resign gives up leadership at once, if this replica has it.
-func (n *Node) Resign() {
+// StepDown gives up leadership at once, if this replica has it.
+func (n *Node) StepDown() {
 	if n.isLeader() {
 		n.stepDown("the replica is stopping")
 	}
 }
 
-func (n *Node) broadcastResignation(term uint64) {
+func (n *Node) broadcastStepDown(term uint64) {
 	header := n.newHeader()
-	header.Body = &consensuspb.Header_Resignation{Resignation: &consensuspb.Resignation{Term: term}}
+	header.Body = &consensuspb.Header_StepDown{StepDown: &consensuspb.StepDown{Term: term}}
 	n.broadcast(header)
 }
 
@@ -127,7 +127,7 @@ func (n *Node) TransferLeadership(target string) error {
 	n.logger.Info("transferring leadership", "term", n.state.Term, "target", successor, "clock_trusted", n.clock.isTrusted)
 	n.leadership.transferDeadline = n.uptime + electionTimeout
 	n.raft.TransferLeader(computeRaftID(successor))
-	n.advance()
+	n.advanceRaft()
 	return nil
 }
 

@@ -54,7 +54,7 @@ func (n *Node) isRemoved() bool {
 func (n *Node) setMembership(membership *consensuspb.Membership) {
 	n.membership = membership
 	n.learnMembership(membership)
-	n.updateContacts()
+	n.updateOtherMembers()
 }
 
 // learnMembership notes a committed membership, which may be ahead of this log.
@@ -65,15 +65,15 @@ func (n *Node) learnMembership(membership *consensuspb.Membership) {
 		return
 	}
 	n.newestMembership = membership
-	n.updateContacts()
+	n.updateOtherMembers()
 }
 
-func (n *Node) updateContacts() {
+func (n *Node) updateOtherMembers() {
 	members := listMembers(n.membership, n.newestMembership)
 	for _, name := range members {
 		n.peers.getPeer(name)
 	}
-	n.peers.contacts, n.peers.nextPingAt = removeName(members, n.name), 0
+	n.peers.otherMembers, n.peers.nextPingAt = removeName(members, n.name), 0
 }
 
 // recordMembership adds the membership that a committed entry establishes, and
@@ -122,8 +122,8 @@ const (
 )
 
 // ChangeMembership works toward a change, and reports whether it is in force. Call it
-// repeatedly, with one survey, until it is. A promotion waits until the learner has caught up.
-func (n *Node) ChangeMembership(change MembershipChange, name string, survey Survey) (isDone bool, err error) {
+// repeatedly, with one ping round, until it is. A promotion waits until the learner has caught up.
+func (n *Node) ChangeMembership(change MembershipChange, name string, round PingRound) (isDone bool, err error) {
 	if !n.isLeader() {
 		return false, ErrNotLeader
 	}
@@ -138,8 +138,8 @@ func (n *Node) ChangeMembership(change MembershipChange, name string, survey Sur
 		return n.writes.durableState.GetCommit() >= n.membership.GetIndex(), nil
 	case change == PromoteLearner && !n.isCaughtUp(name):
 		return false, nil
-	case n.hasQuorumWithout("", next.Voters, survey):
-	case !n.isSurveyOver(survey):
+	case n.hasQuorumWithout("", next.Voters, round):
+	case !n.isPingRoundOver(round):
 		return false, nil
 	default:
 		return false, fmt.Errorf("voters=%q would lack a healthy majority: %w", next.Voters, ErrUnsafe)
@@ -151,7 +151,7 @@ func (n *Node) ChangeMembership(change MembershipChange, name string, survey Sur
 	if n.raft.ProposeConfChange(&raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(computeRaftID(name)), Context: context}) != nil {
 		return false, ErrNotLeader
 	}
-	n.advance()
+	n.advanceRaft()
 	n.leadership.changeIndex, n.leadership.changeTerm = n.last.Index, n.last.Term
 	return false, nil
 }

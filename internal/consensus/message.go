@@ -30,11 +30,11 @@ func (n *Node) takeUnloadedMessages() []Message {
 
 func (n *Node) newHeader() *consensuspb.Header {
 	return &consensuspb.Header{
-		Group:       uint32(n.config.Group),
-		Generation:  n.generation,
-		Incarnation: n.recovery.incarnation,
-		Standing:    uint32(n.recovery.standing),
-		LogLost:     n.state.LogLost,
+		Group:         uint32(n.config.Group),
+		Generation:    n.generation,
+		Incarnation:   n.recovery.incarnation,
+		RecoveryState: uint32(n.recovery.state),
+		LogLost:       n.state.LogLost,
 	}
 }
 
@@ -48,7 +48,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 
 // broadcast sends header to every other member.
 func (n *Node) broadcast(header *consensuspb.Header) {
-	for _, name := range n.peers.contacts {
+	for _, name := range n.peers.otherMembers {
 		n.messages = append(n.messages, Message{From: n.name, To: name, Header: header})
 	}
 }
@@ -61,7 +61,7 @@ func (n *Node) Step(message Message) {
 	peer, header := n.peers.getPeer(message.From), message.Header
 	peer.isOutdated = peer.isOutdated || header.GetIncarnation() != peer.header.GetIncarnation()
 	if message.From == n.leader {
-		n.election.challengeDeadline, n.election.ignoredPreVote = 0, nil
+		n.election.probeDeadline, n.election.ignoredPreVote = 0, nil
 	}
 	switch body := header.GetBody().(type) {
 	case *consensuspb.Header_Ping:
@@ -70,20 +70,20 @@ func (n *Node) Step(message Message) {
 	case *consensuspb.Header_Pong:
 		n.learnMembership(body.Pong.GetMembership())
 		n.acceptPong(peer, header, body.Pong)
-	case *consensuspb.Header_Resignation:
-		if n.isFromCurrentGeneration(header) && body.Resignation.GetTerm() == n.state.Term {
-			n.abandonIfLeader(message.From)
+	case *consensuspb.Header_StepDown:
+		if n.isFromCurrentGeneration(header) && body.StepDown.GetTerm() == n.state.Term {
+			n.forgetIfLeader(message.From)
 		}
 	case *consensuspb.Header_Suspicion:
 		if n.isFromCurrentGeneration(header) && body.Suspicion.GetTerm() == n.state.Term {
-			n.challengeLeader()
+			n.probeLeader()
 		}
 	default:
 		if n.acceptsRaftMessage(message) {
 			n.stepPeerMessage(message)
 		}
 	}
-	n.advance()
+	n.advanceRaft()
 }
 
 func (n *Node) isFromCurrentGeneration(header *consensuspb.Header) bool {
@@ -91,7 +91,7 @@ func (n *Node) isFromCurrentGeneration(header *consensuspb.Header) bool {
 }
 
 func (n *Node) acceptsRaftMessage(message Message) bool {
-	return n.recovery.standing != StandingProbing && n.isFromCurrentGeneration(message.Header) &&
+	return n.recovery.state != RecoveryProbing && n.isFromCurrentGeneration(message.Header) &&
 		message.Raft.GetFrom() == computeRaftID(message.From)
 }
 
@@ -100,7 +100,7 @@ func (n *Node) stepPeerMessage(message Message) {
 	switch request.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if request.GetTerm() >= n.state.Term {
-			n.election.leaderHeardAt = n.uptime
+			n.election.leaderMessageAt = n.uptime
 		}
 		if request.GetType() == raftpb.MsgHeartbeat {
 			request = n.limitHeartbeatCommit(request)
@@ -122,8 +122,8 @@ func (n *Node) stepPeerMessage(message Message) {
 			return
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-		if isVoteGrant(request) {
-			n.recordGrant(message.From, message.Header, request)
+		if isGrantedVote(request) {
+			n.recordVote(message.From, message.Header, request)
 			return
 		}
 		n.recordRejection(request)

@@ -3,8 +3,6 @@ package consensus
 import (
 	"cmp"
 	"fmt"
-	"io"
-	"log"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -15,14 +13,14 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 )
 
 // TickInterval is how often Node.Tick should be called.
 const TickInterval = 10 * time.Millisecond
 
-// Timeouts are measured in uptime, which leaves out the time that the node itself
-// was not running: a starved or paused replica does not blame its peers.
+// Timeouts are measured in uptime: time during which the process was not scheduled does not count toward peer timeouts.
 const (
 	maxTickCredit      = 50 * time.Millisecond
 	heartbeatInterval  = 50 * time.Millisecond
@@ -167,7 +165,7 @@ func (n *Node) startIncarnation() {
 	n.generation = n.newestMembership.GetGeneration()
 	n.last = storage.getPosition(storage.getLastIndex())
 	n.role, n.leader = raft.StateFollower, ""
-	n.recovery = recovery{incarnation: n.random.Uint64(), standing: StandingProbing, startedAt: n.uptime}
+	n.recovery = recovery{incarnation: n.random.Uint64(), state: RecoveryProbing, startedAt: n.uptime}
 	n.peers.forgetReports()
 	n.election, n.reads = election{}, n.reads.restart()
 
@@ -188,7 +186,7 @@ func (n *Node) startIncarnation() {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.logger.Handler(), slog.LevelDebug)},
 	})
 	if err != nil {
 		panic(fmt.Sprintf("constant Raft configuration is invalid: %v", err))
@@ -217,7 +215,7 @@ func (n *Node) Tick() {
 		n.tickElection()
 	}
 	// No placeholder may remain in Raft when its entry is compacted.
-	n.advance()
+	n.advanceRaft()
 	n.trimLog()
 }
 
@@ -225,13 +223,13 @@ func (n *Node) Tick() {
 // entry may still be lost, in which case an EventLeadership follows. The caller
 // keeps ownership of data.
 func (n *Node) Propose(term uint64, data []byte) error {
-	if len(data) > MaxEntryBytes {
-		return fmt.Errorf("propose %d bytes, limit %d: %w", len(data), MaxEntryBytes, ErrEntryTooLarge)
+	if len(data) > raftlog.MaxEntryBytes {
+		return fmt.Errorf("propose %d bytes, limit %d: %w", len(data), raftlog.MaxEntryBytes, ErrEntryTooLarge)
 	}
 	if term != n.state.Term || !n.acceptsProposals() || n.raft.Propose(data) != nil {
 		return ErrNotLeader
 	}
-	n.advance()
+	n.advanceRaft()
 	return nil
 }
 
@@ -246,13 +244,13 @@ func (n *Node) TakeEvents() []Event {
 		n.stepRaft(response)
 	}
 	if len(responses) > 0 {
-		n.advance()
+		n.advanceRaft()
 	}
 	return events
 }
 
-// advance runs Raft until it has nothing more to do without new input.
-func (n *Node) advance() {
+// advanceRaft runs Raft until it has nothing more to do without new input.
+func (n *Node) advanceRaft() {
 	for {
 		n.requestReadIndex()
 		if n.raft.HasReady() {
@@ -310,8 +308,8 @@ func (n *Node) releaseResponses(responses []*raftpb.Message) {
 		case response.GetTo() != computeRaftID(n.name):
 			n.recordAcknowledgement(response)
 			n.sendRaftMessage(response)
-		case isVoteGrant(response):
-			n.recordGrant(n.name, n.newHeader(), response)
+		case isGrantedVote(response):
+			n.recordVote(n.name, n.newHeader(), response)
 		default:
 			n.stepRaft(response)
 		}

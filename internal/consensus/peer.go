@@ -16,8 +16,8 @@ import (
 // member status all rest on this one exchange.
 type peerSet struct {
 	byID map[uint64]*peer
-	// contacts are the other members of the applied and of the newest membership, sorted.
-	contacts     []string
+	// otherMembers are the other members of the applied and of the newest membership, sorted.
+	otherMembers []string
 	pingSequence uint64
 	nextPingAt   time.Duration
 }
@@ -25,9 +25,9 @@ type peerSet struct {
 type peer struct {
 	name string
 	// header and pong are the answer to the latest answered ping, or nil.
-	header  *consensuspb.Header
-	pong    *consensuspb.Pong
-	heardAt time.Duration
+	header     *consensuspb.Header
+	pong       *consensuspb.Pong
+	lastPongAt time.Duration
 	// isOutdated says that the peer has probably stopped or restarted since that answer.
 	isOutdated bool
 	// roundTrip is an estimate that falls at once and rises slowly.
@@ -65,19 +65,21 @@ func (s *peerSet) forgetReports() {
 	s.nextPingAt = 0
 }
 
-func (p *peer) getStanding() Standing { return Standing(p.header.GetStanding()) }
+func (p *peer) getRecoveryState() RecoveryState { return RecoveryState(p.header.GetRecoveryState()) }
 
 func (p *peer) getLastPosition() Position {
 	return Position{Index: p.pong.GetLastIndex(), Term: p.pong.GetLastTerm()}
 }
 
-func (n *Node) isSilent(p *peer) bool { return p.pong == nil || n.uptime-p.heardAt >= peerTimeout }
+func (n *Node) isUnresponsive(p *peer) bool {
+	return p.pong == nil || n.uptime-p.lastPongAt >= peerTimeout
+}
 
-func (n *Node) isReachable(p *peer) bool { return !n.isSilent(p) && !p.isOutdated }
+func (n *Node) isReachable(p *peer) bool { return !n.isUnresponsive(p) && !p.isOutdated }
 
 // isHealthy reports whether a peer is reachable and counts toward a majority.
 func (n *Node) isHealthy(p *peer) bool {
-	return n.isReachable(p) && p.getStanding() == StandingActive && p.pong.GetDiskHealthy()
+	return n.isReachable(p) && p.getRecoveryState() == RecoveryActive && p.pong.GetDiskHealthy()
 }
 
 func (n *Node) sendPings() {
@@ -145,7 +147,10 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	if from.pong != nil && roundTrip > from.roundTrip {
 		roundTrip = from.roundTrip + min(roundTrip-from.roundTrip, pingInterval)/8
 	}
-	from.header, from.pong, from.heardAt, from.roundTrip = header, pong, n.uptime, min(roundTrip, electionTimeout)
+	from.header = header
+	from.pong = pong
+	from.lastPongAt = n.uptime
+	from.roundTrip = min(roundTrip, electionTimeout)
 	from.isOutdated = false
 	from.clock.record(pong.GetWallUnixNanoseconds(), sentAt, now.Monotonic)
 	if !n.clock.isTrusted {
@@ -157,7 +162,7 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	if from.snapshotBytes > 0 && (!n.isLeader() || n.isCaughtUp(from.name)) {
 		from.snapshotBytes = 0
 	}
-	n.countGrants()
+	n.finishRoundIfWon()
 }
 
 // ReportPeerDown says that a connection to a peer was reset. If that peer is the
@@ -170,22 +175,22 @@ func (n *Node) ReportPeerDown(name string) {
 		header.Body = &consensuspb.Header_Suspicion{Suspicion: &consensuspb.Suspicion{Term: n.state.Term}}
 		n.broadcast(header)
 	}
-	n.abandonIfLeader(name)
+	n.forgetIfLeader(name)
 }
 
-// challengeLeader follows a peer's suspicion. The kernel closes a killed server's
+// probeLeader follows a peer's suspicion. The kernel closes a killed server's
 // sockets one by one, so this replica's own reset may be tens of milliseconds away.
 // It gives the leader a few round trips to show that it is alive.
-func (n *Node) challengeLeader() {
-	if n.leader != "" && !n.isLeader() && n.election.challengeDeadline == 0 {
-		n.election.challengeDeadline = n.uptime + 2*TickInterval + 4*n.peers.getPeer(n.leader).roundTrip
+func (n *Node) probeLeader() {
+	if n.leader != "" && !n.isLeader() && n.election.probeDeadline == 0 {
+		n.election.probeDeadline = n.uptime + 2*TickInterval + 4*n.peers.getPeer(n.leader).roundTrip
 		n.sendPings()
 	}
 }
 
-func (n *Node) abandonIfLeader(name string) {
+func (n *Node) forgetIfLeader(name string) {
 	if name == n.leader && !n.isLeader() {
-		n.abandonLeader()
-		n.advance()
+		n.forgetLeader()
+		n.advanceRaft()
 	}
 }

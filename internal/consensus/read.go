@@ -8,29 +8,29 @@ import (
 )
 
 // readQueue batches linearizable reads. One ReadIndex request is outstanding at a
-// time, and covers every ticket issued before it was sent.
+// time, and covers every read ID issued before it was sent.
 type readQueue struct {
 	issued    uint64
 	requested uint64
 	confirmed uint64
 	delivered uint64
 	retryAt   time.Duration
-	// waiting holds confirmed tickets, in order, until their index is delivered.
+	// waiting holds confirmed read IDs, in order, until their index is delivered.
 	waiting []confirmedRead
 }
 
-type confirmedRead struct{ ticket, index uint64 }
+type confirmedRead struct{ readID, index uint64 }
 
-// restart returns a queue that asks again for every ticket not yet delivered.
+// restart returns a queue that asks again for every read ID not yet delivered.
 func (q readQueue) restart() readQueue {
 	return readQueue{issued: q.issued, requested: q.delivered, confirmed: q.delivered, delivered: q.delivered}
 }
 
-// RequestRead returns an increasing ticket that an EventRead will cover. It works
+// RequestRead returns an increasing read ID that an EventRead will cover. It works
 // on any member, and retries until there is a quorum.
 func (n *Node) RequestRead() uint64 {
 	n.reads.issued++
-	n.advance()
+	n.advanceRaft()
 	return n.reads.issued
 }
 
@@ -56,9 +56,9 @@ func (n *Node) acceptReadStates(states []raft.ReadState) {
 		if len(state.RequestCtx) != 16 || binary.LittleEndian.Uint64(state.RequestCtx) != n.recovery.incarnation {
 			continue
 		}
-		if ticket := binary.LittleEndian.Uint64(state.RequestCtx[8:]); ticket > n.reads.confirmed {
-			n.reads.confirmed = ticket
-			n.reads.waiting = append(n.reads.waiting, confirmedRead{ticket, state.Index})
+		if readID := binary.LittleEndian.Uint64(state.RequestCtx[8:]); readID > n.reads.confirmed {
+			n.reads.confirmed = readID
+			n.reads.waiting = append(n.reads.waiting, confirmedRead{readID, state.Index})
 		}
 	}
 }
@@ -67,9 +67,9 @@ func (n *Node) deliverReads() {
 	reads := &n.reads
 	previous := reads.delivered
 	for len(reads.waiting) > 0 && reads.waiting[0].index <= n.delivered.Index {
-		reads.delivered, reads.waiting = reads.waiting[0].ticket, reads.waiting[1:]
+		reads.delivered, reads.waiting = reads.waiting[0].readID, reads.waiting[1:]
 	}
 	if reads.delivered > previous {
-		n.events = append(n.events, Event{Kind: EventRead, Ticket: reads.delivered})
+		n.events = append(n.events, Event{Kind: EventRead, ReadID: reads.delivered})
 	}
 }

@@ -24,11 +24,11 @@ import (
 //  3. Active, once it holds that entry durably, or wins an election.
 //
 // If too many replicas restart to leave an active majority, both steps and the
-// election use the larger quorum of [tally.hasExtendedQuorum] instead.
+// election use the larger quorum of [voteCount.hasExtendedQuorum] instead.
 // models/restart.pml checks the rule.
 type recovery struct {
 	incarnation uint64
-	standing    Standing
+	state       RecoveryState
 	startedAt   time.Duration
 	voteBarrier uint64 // no vote is cast in this term or below
 
@@ -41,15 +41,15 @@ type recovery struct {
 	matchedTerm  uint64
 }
 
-// tally counts the voters that take part in a decision.
-type tally struct {
+// voteCount counts the voters that take part in a decision.
+type voteCount struct {
 	voterCount int
 	total      int
 	trusted    int // remember everything that the decision depends on
 	intact     int // are not known to have lost their log
 }
 
-func (t *tally) add(isTrusted, isLogLost bool) {
+func (t *voteCount) add(isTrusted, isLogLost bool) {
 	t.total++
 	if isTrusted {
 		t.trusted++
@@ -67,7 +67,7 @@ func computeBlockingCount(voterCount int) int { return voterCount - computeMajor
 // hasExtendedQuorum reports whether the counted voters share two members with every
 // majority (3 of 3, 4 of 5), so that one may have been rolled back unnoticed. Those
 // known to have lost their log must not be needed for the intersection.
-func (t tally) hasExtendedQuorum() bool {
+func (t voteCount) hasExtendedQuorum() bool {
 	blockingCount := computeBlockingCount(t.voterCount)
 	return t.total >= min(blockingCount+1, t.voterCount) && t.intact >= blockingCount
 }
@@ -75,15 +75,15 @@ func (t tally) hasExtendedQuorum() bool {
 // checkConfirmation ends the probing phase if enough voters have reported their terms.
 func (n *Node) checkConfirmation() {
 	voters := n.newestMembership.GetVoters()
-	if n.recovery.standing != StandingProbing || len(voters) == 0 || n.generation != n.newestMembership.GetGeneration() {
+	if n.recovery.state != RecoveryProbing || len(voters) == 0 || n.generation != n.newestMembership.GetGeneration() {
 		return
 	}
-	count, highestTerm := tally{voterCount: len(voters)}, n.state.Term
+	count, highestTerm := voteCount{voterCount: len(voters)}, n.state.Term
 	for _, name := range voters {
 		if peer := n.peers.getPeer(name); name == n.name {
 			count.add(false, n.state.LogLost)
 		} else if peer.pong != nil {
-			count.add(peer.getStanding() != StandingProbing, peer.header.GetLogLost())
+			count.add(peer.getRecoveryState() != RecoveryProbing, peer.header.GetLogLost())
 			highestTerm = max(highestTerm, peer.pong.GetTerm())
 		}
 	}
@@ -92,10 +92,10 @@ func (n *Node) checkConfirmation() {
 	if count.trusted < computeBlockingCount(len(voters)) && (!hasWaitedForAll || !count.hasExtendedQuorum()) {
 		return
 	}
-	n.recovery.standing, n.recovery.voteBarrier = StandingCatchingUp, highestTerm
+	n.recovery.state, n.recovery.voteBarrier = RecoveryCatchingUp, highestTerm
 	if highestTerm > n.state.Term {
 		n.raiseTerm(highestTerm)
-		n.advance()
+		n.advanceRaft()
 	}
 	n.scheduleCampaign()
 	n.sendPings()
@@ -104,7 +104,7 @@ func (n *Node) checkConfirmation() {
 // compareWithLeader checks this log against a pong from the leader of the current term.
 func (n *Node) compareWithLeader(pong *consensuspb.Pong) {
 	recovery := &n.recovery
-	if recovery.standing == StandingProbing || !pong.GetLeading() || pong.GetTerm() != n.state.Term || n.snapshotPhase != snapshotIdle {
+	if recovery.state == RecoveryProbing || !pong.GetLeading() || pong.GetTerm() != n.state.Term || n.snapshotPhase != snapshotIdle {
 		return
 	}
 	if match := (Position{Index: pong.GetMatchIndex(), Term: pong.GetMatchTerm()}); !n.storage.hasEntry(match) {
@@ -125,21 +125,21 @@ func (n *Node) compareWithLeader(pong *consensuspb.Pong) {
 }
 
 func (n *Node) checkCatchUp() {
-	if n.recovery.standing == StandingCatchingUp && n.recovery.targetTerm != 0 && n.storage.hasEntry(n.recovery.catchUpTarget) {
-		n.activate()
+	if n.recovery.state == RecoveryCatchingUp && n.recovery.targetTerm != 0 && n.storage.hasEntry(n.recovery.catchUpTarget) {
+		n.activateReplica()
 	}
 }
 
-// activate ends the restart rule once the disk, too, says that the log is whole. An
+// activateReplica ends the restart rule once the disk, too, says that the log is whole. An
 // active replica allows the loss of another disk, so it must not restart as a lost one.
-func (n *Node) activate() {
+func (n *Node) activateReplica() {
 	n.recovery.isCaughtUp = true
 	if n.state.LogLost {
 		n.state.LogLost = false
 		n.queueStateWrite()
-	} else if !n.writes.durableState.GetLogLost() && n.recovery.standing != StandingActive {
+	} else if !n.writes.durableState.GetLogLost() && n.recovery.state != RecoveryActive {
 		n.logger.Info("replica is active", "term", n.state.Term, "last_index", n.last.Index)
-		n.recovery.standing = StandingActive
+		n.recovery.state = RecoveryActive
 	}
 }
 
@@ -183,12 +183,12 @@ func (n *Node) isIdle() bool {
 // index only from a leader, so this steps a heartbeat whose sender is raft.None.
 func (n *Node) commitNewestMembership() {
 	change := Position{Index: n.newestMembership.GetIndex(), Term: n.newestMembership.GetTerm()}
-	if change.Index <= n.state.Commit || n.leader != "" || n.uptime-n.election.leaderHeardAt < peerTimeout {
+	if change.Index <= n.state.Commit || n.leader != "" || n.uptime-n.election.leaderMessageAt < peerTimeout {
 		return
 	}
 	if n.snapshotPhase == snapshotIdle && n.generation == n.newestMembership.GetGeneration() && n.storage.hasEntry(change) {
 		n.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(n.state.Term), Commit: new(change.Index)})
-		n.advance()
+		n.advanceRaft()
 	}
 }
 

@@ -60,7 +60,7 @@ func (n *Node) BeginSnapshot(to string, position Position) (Message, error) {
 // arrived, and so would those after the next one. A transfer that stalls adds nothing.
 func (n *Node) computeRetentionLimit() int64 {
 	var snapshotBytes int64
-	for _, name := range n.peers.contacts {
+	for _, name := range n.peers.otherMembers {
 		snapshotBytes = max(snapshotBytes, n.peers.getPeer(name).snapshotBytes)
 	}
 	return n.config.Limits.MaxRetainedBytes + snapshotBytes
@@ -74,7 +74,7 @@ func (n *Node) FinishSnapshot(to string, isDelivered bool) {
 	}
 	n.peers.getPeer(to).snapshotPing = n.peers.pingSequence
 	n.raft.ReportSnapshot(computeRaftID(to), status)
-	n.advance()
+	n.advanceRaft()
 }
 
 // replaceLostLog makes Raft request a snapshot for a follower that has acknowledged entries
@@ -83,7 +83,7 @@ func (n *Node) FinishSnapshot(to string, isDelivered bool) {
 // entries, the follower requests a new term, as it does after a rollback.
 func (n *Node) replaceLostLog(follower *peer) {
 	isLogEmpty := follower.pong.GetLastIndex() == 0 && follower.pong.GetPingSequence() > follower.snapshotPing
-	if !isLogEmpty || follower.getStanding() == StandingProbing || follower.pong.GetTerm() != n.state.Term || n.getMatchIndex(follower.name) == 0 {
+	if !isLogEmpty || follower.getRecoveryState() == RecoveryProbing || follower.pong.GetTerm() != n.state.Term || n.getMatchIndex(follower.name) == 0 {
 		return
 	}
 	// Raft has no call for this. It answers a heartbeat response from an unreachable
@@ -125,7 +125,9 @@ func (n *Node) acceptSnapshot(snapshot *raftpb.Snapshot) *consensuspb.Base {
 
 func (n *Node) beginInstall(base *consensuspb.Base) {
 	n.logger.Info("installing a snapshot", "index", base.Index)
-	n.snapshotPhase, n.delivered, n.storage.durableIndex = snapshotInstalling, getBasePosition(base), base.Index
+	n.snapshotPhase = snapshotInstalling
+	n.delivered = getBasePosition(base)
+	n.storage.durableIndex = base.Index
 	n.events = append(n.events, Event{Kind: EventSnapshot, Position: n.delivered})
 }
 

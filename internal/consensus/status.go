@@ -2,30 +2,30 @@ package consensus
 
 import "time"
 
-// Standing is a replica's progress through the restart rule (see recovery.go).
-type Standing uint8
+// RecoveryState is a replica's progress through the restart rule (see recovery.go).
+type RecoveryState uint8
 
 const (
-	// StandingUnknown means that the replica has not answered recently.
-	StandingUnknown Standing = iota
-	// StandingProbing means that the replica has restarted and is asking its
+	// RecoveryUnknown means that the replica has not answered recently.
+	RecoveryUnknown RecoveryState = iota
+	// RecoveryProbing means that the replica has restarted and is asking its
 	// peers for the highest term. It takes no part in Raft.
-	StandingProbing
-	// StandingCatchingUp means that the replica accepts entries, but that its log
+	RecoveryProbing
+	// RecoveryCatchingUp means that the replica accepts entries, but that its log
 	// may lack some that it acknowledged before the restart.
-	StandingCatchingUp
-	// StandingActive means that the replica counts toward an ordinary majority.
-	StandingActive
+	RecoveryCatchingUp
+	// RecoveryActive means that the replica counts toward an ordinary majority.
+	RecoveryActive
 )
 
-// String returns the standing in lower case.
-func (s Standing) String() string {
+// String returns the state in lower case.
+func (s RecoveryState) String() string {
 	switch s {
-	case StandingProbing:
+	case RecoveryProbing:
 		return "probing"
-	case StandingCatchingUp:
+	case RecoveryCatchingUp:
 		return "catching up"
-	case StandingActive:
+	case RecoveryActive:
 		return "active"
 	default:
 		return "unreachable"
@@ -38,8 +38,8 @@ type Status struct {
 	// Leader is empty if no leader is known.
 	Leader string
 	// Ready reports whether this replica is the leader and accepts proposals.
-	Ready    bool
-	Standing Standing
+	Ready         bool
+	RecoveryState RecoveryState
 	// Removed reports whether the newest known membership excludes this replica.
 	Removed      bool
 	FirstIndex   uint64
@@ -52,12 +52,12 @@ type Status struct {
 
 // MemberStatus is what a member last reported about itself.
 type MemberStatus struct {
-	Name         string
-	Learner      bool
-	Standing     Standing
-	LastIndex    uint64
-	ClockTrusted bool
-	DiskHealthy  bool
+	Name          string
+	Learner       bool
+	RecoveryState RecoveryState
+	LastIndex     uint64
+	ClockTrusted  bool
+	DiskHealthy   bool
 	// ClockStep is the member's wall clock minus its trusted time, or 0 if the two agree.
 	ClockStep time.Duration
 }
@@ -68,15 +68,15 @@ func (n *Node) Leader() string { return n.leader }
 // Status returns this replica's view of the group.
 func (n *Node) Status() Status {
 	status := Status{
-		Term:         n.state.Term,
-		Leader:       n.leader,
-		Ready:        n.acceptsProposals(),
-		Standing:     n.recovery.standing,
-		Removed:      n.isRemoved(),
-		FirstIndex:   n.storage.base.Index + 1,
-		CommitIndex:  n.state.Commit,
-		LastIndex:    n.last.Index,
-		DurableIndex: n.storage.durableIndex,
+		Term:          n.state.Term,
+		Leader:        n.leader,
+		Ready:         n.acceptsProposals(),
+		RecoveryState: n.recovery.state,
+		Removed:       n.isRemoved(),
+		FirstIndex:    n.storage.base.Index + 1,
+		CommitIndex:   n.state.Commit,
+		LastIndex:     n.last.Index,
+		DurableIndex:  n.storage.durableIndex,
 	}
 	for _, name := range listMembers(n.newestMembership) {
 		status.Members = append(status.Members, n.getMemberStatus(name))
@@ -87,11 +87,11 @@ func (n *Node) Status() Status {
 func (n *Node) getMemberStatus(name string) MemberStatus {
 	status := MemberStatus{Name: name, Learner: !isVoter(n.newestMembership, name)}
 	if peer := n.peers.getPeer(name); name == n.name {
-		status.Standing, status.LastIndex = n.recovery.standing, n.last.Index
+		status.RecoveryState, status.LastIndex = n.recovery.state, n.last.Index
 		status.ClockTrusted, status.DiskHealthy = n.clock.isTrusted, n.isDiskHealthy()
 		status.ClockStep = n.clock.step
 	} else if n.isReachable(peer) {
-		status.Standing, status.LastIndex = peer.getStanding(), peer.pong.GetLastIndex()
+		status.RecoveryState, status.LastIndex = peer.getRecoveryState(), peer.pong.GetLastIndex()
 		status.ClockTrusted, status.DiskHealthy = peer.pong.GetClockTrusted(), peer.pong.GetDiskHealthy()
 		status.ClockStep = time.Duration(peer.pong.GetClockStepNanoseconds())
 	}

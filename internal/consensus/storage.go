@@ -54,7 +54,9 @@ type slot struct {
 func (s *logStorage) reset(base *consensuspb.Base) {
 	s.base = getBasePosition(base)
 	s.unreadableIndex.Store(0)
-	s.slots, s.baseBytes, s.evicted = nil, 0, base.GetIndex()
+	s.slots = nil
+	s.baseBytes = 0
+	s.evicted = base.GetIndex()
 	s.memberships = []*consensuspb.Membership{base.GetMembership()}
 }
 
@@ -111,7 +113,8 @@ func (s *logStorage) findTailStart(tailBytes int64) uint64 {
 }
 
 func (s *logStorage) evictThrough(index uint64) {
-	for s.evicted = max(s.evicted, s.base.Index); s.evicted < index; s.evicted++ {
+	s.evicted = max(s.evicted, s.base.Index)
+	for ; s.evicted < index; s.evicted++ {
 		s.getSlot(s.evicted + 1).cached = nil
 	}
 }

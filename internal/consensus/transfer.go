@@ -9,10 +9,13 @@ import (
 	"net"
 	"net/http/httputil"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 // A snapshot has a connection of its own. The sender writes the message from
-// Node.BeginSnapshot and waits for one byte of consent. It then writes the data in
+// Node.BeginSnapshot and waits for a one-byte acknowledgement. It then writes the data in
 // HTTP's chunked encoding, whose terminator tells a complete snapshot from a broken
 // connection, and waits for one byte that says that the snapshot is staged.
 // A transfer has no deadline: it ends when the peer stops answering pings.
@@ -36,12 +39,9 @@ func (g *Group) startSnapshotSender(to string) {
 		err := g.sendSnapshot(ctx, to)
 		if err != nil && g.ctx.Err() == nil {
 			g.node.logger.Warn("cannot send a snapshot", "peer", to, "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(snapshotRetryDelay):
-			}
+			wait.Sleep(ctx, snapshotRetryDelay)
 		}
-		g.update(func(node *Node) {
+		g.updateNode(func(node *Node) {
 			if ctx.Err() == nil {
 				node.FinishSnapshot(to, err == nil)
 			}
@@ -57,7 +57,7 @@ func (g *Group) sendSnapshot(ctx context.Context, to string) error {
 	defer snapshot.Close()
 	var message Message
 	err = ErrClosed
-	g.update(func(node *Node) { message, err = node.BeginSnapshot(to, snapshot.Position()) })
+	g.updateNode(func(node *Node) { message, err = node.BeginSnapshot(to, snapshot.Position()) })
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (g *Group) sendSnapshot(ctx context.Context, to string) error {
 	defer conn.Close()
 	defer g.closeWhenUnreachable(ctx, conn, to)()
 	return writeSnapshot(&countingConn{Conn: conn, report: func(byteCount int64) {
-		g.update(func(node *Node) { node.peers.getPeer(to).snapshotBytes = byteCount })
+		g.updateNode(func(node *Node) { node.peers.getPeer(to).snapshotBytes = byteCount })
 	}}, message, snapshot)
 }
 
@@ -92,12 +92,12 @@ func (g *Group) closeWhenUnreachable(ctx context.Context, conn net.Conn, peerNam
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer conn.Close()
-		_ = g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.isSilent(node.peers.getPeer(peerName)), nil })
+		_ = g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.isUnresponsive(node.peers.getPeer(peerName)), nil })
 	}()
 	return cancel
 }
 
-func writeSnapshot(conn net.Conn, message Message, snapshot Snapshot) error {
+func writeSnapshot(conn net.Conn, message Message, snapshot raftlog.Snapshot) error {
 	offer, err := appendMessage(nil, message)
 	if err != nil {
 		return err
@@ -145,8 +145,9 @@ func (g *Group) receiveSnapshot(conn net.Conn, source io.Reader, message Message
 	}
 	defer g.stagingMutex.Unlock()
 	isAccepted := false
-	g.update(func(node *Node) {
-		if isAccepted = node.AcceptsSnapshot(message); isAccepted {
+	g.updateNode(func(node *Node) {
+		isAccepted = node.AcceptsSnapshot(message)
+		if isAccepted {
 			g.workers.Add(1)
 		}
 	})
@@ -161,7 +162,7 @@ func (g *Group) receiveSnapshot(conn net.Conn, source io.Reader, message Message
 	if err := g.config.Snapshots.StageSnapshot(message.GetSnapshotPosition(), httputil.NewChunkedReader(source)); err != nil {
 		return err
 	}
-	g.update(func(node *Node) { node.Step(message) })
+	g.updateNode(func(node *Node) { node.Step(message) })
 	_, err := conn.Write([]byte{1})
 	return err
 }

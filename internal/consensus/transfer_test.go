@@ -8,12 +8,13 @@ import (
 	"net"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
 
 // zeroSnapshot writes size zeros, and then returns err.
 type zeroSnapshot struct {
-	Snapshot
+	raftlog.Snapshot
 	size int
 	err  error
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 )
 
 const (
@@ -18,8 +20,8 @@ const (
 	dialTimeout       = 2 * time.Second
 	redialInterval    = 50 * time.Millisecond
 	keepaliveInterval = 500 * time.Millisecond
-	// keepaliveTimeout replaces a connection that a partition has silenced, since TCP's
-	// exponential backoff would keep it silent long after the partition has healed.
+	// keepaliveTimeout replaces a connection that a partition has blocked, since TCP's
+	// exponential backoff would keep it blocked long after the partition has healed.
 	keepaliveTimeout = 3 * time.Second
 )
 
@@ -35,7 +37,7 @@ type link struct {
 	host  *Host
 	queue chan Message
 	// demand asks for a connection. A peer that nobody writes to is not dialed.
-	demand chan struct{}
+	demand wait.Signal
 }
 
 // sendMessage queues a message without blocking.
@@ -49,7 +51,7 @@ func (h *Host) sendMessage(message Message) {
 	case link.queue <- message:
 	default:
 	}
-	signal(link.demand)
+	link.demand.Notify()
 }
 
 func (h *Host) getLink(key linkKey) *link {
@@ -62,7 +64,7 @@ func (h *Host) getLink(key linkKey) *link {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.links[key] == nil {
-		h.links[key] = &link{linkKey: key, host: h, queue: make(chan Message, linkQueueLength), demand: make(chan struct{}, 1)}
+		h.links[key] = &link{linkKey: key, host: h, queue: make(chan Message, linkQueueLength), demand: wait.NewSignal()}
 		h.workers.Go(h.links[key].run)
 	}
 	return h.links[key]
@@ -99,17 +101,14 @@ func (l *link) run() {
 		for range len(l.queue) {
 			<-l.queue
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialInterval):
-		}
+		wait.Sleep(ctx, redialInterval)
 	}
 }
 
 func (l *link) serveConnection(conn net.Conn) {
 	if l.kind == connectionControl {
 		// Connects early, so that a new leader's first append waits for no handshake.
-		signal(l.host.getLink(linkKey{l.peerName, connectionEntries}).demand)
+		l.host.getLink(linkKey{l.peerName, connectionEntries}).demand.Notify()
 	}
 	ctx, cancel := context.WithCancel(l.host.ctx)
 	defer cancel()
@@ -162,12 +161,7 @@ func readKeepalives(conn net.Conn) error {
 }
 
 func writeKeepalives(ctx context.Context, conn net.Conn) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(keepaliveInterval):
-		}
+	for wait.Sleep(ctx, keepaliveInterval) {
 		if _, err := conn.Write([]byte{0}); err != nil {
 			return
 		}

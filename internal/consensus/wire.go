@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
 )
 
@@ -19,7 +20,7 @@ import (
 const (
 	protocolVersion = 1
 	maxHeaderBytes  = 1 << 20
-	maxRaftBytes    = MaxEntryBytes + 2*maxAppendBytes
+	maxRaftBytes    = raftlog.MaxEntryBytes + 2*maxAppendBytes
 	ioBufferBytes   = 64 << 10
 )
 

@@ -171,10 +171,10 @@ func (n *Node) CompleteWrite(write *Write) {
 		}
 	}
 	if n.recovery.isCaughtUp {
-		n.activate()
+		n.activateReplica()
 	}
 	n.releaseResponses(write.responses)
-	n.advance()
+	n.advanceRaft()
 }
 
 func (n *Node) isDiskHealthy() bool { return !n.isWriteStuck(diskHealthTimeout) }

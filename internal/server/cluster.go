@@ -60,7 +60,7 @@ func (s *Server) collectStatus(ctx context.Context) *umbrav1.GetClusterResponse 
 		shardStatus.DesiredReplicas = desired
 		shardStatus.Converged = shardStatus.Leader != "" && len(shardStatus.Replicas) == len(desired) &&
 			!slices.ContainsFunc(shardStatus.Replicas, func(replica *umbrav1.ReplicaStatus) bool {
-				return replica.Learner || replica.Standing != consensus.StandingActive.String() || !slices.Contains(desired, replica.Server)
+				return replica.Learner || replica.Standing != consensus.RecoveryActive.String() || !slices.Contains(desired, replica.Server)
 			})
 	}
 	for index, home := range current.Slots {

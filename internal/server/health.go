@@ -34,8 +34,8 @@ func (s *Server) checkReadiness() error {
 		}
 		reachesLeader = true
 		if replica := s.router.Replica(shard); replica != nil {
-			if standing := replica.Group().Status().Standing; standing != consensus.StandingActive {
-				return fmt.Errorf("the replica of shard %d is %s", shard, standing)
+			if recoveryState := replica.Group().Status().RecoveryState; recoveryState != consensus.RecoveryActive {
+				return fmt.Errorf("the replica of shard %d is %s", shard, recoveryState)
 			}
 		}
 	}

@@ -95,8 +95,8 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		shardGauges := gauges.withLabel("shard", strconv.Itoa(int(shard)))
 		for _, member := range group.Status().Members {
 			memberGauges := shardGauges.withLabel("replica", member.Name)
-			memberGauges.write("umbra_replica_active", "1 if the replica is a voter that has caught up.", countTrue(!member.Learner && member.Standing == consensus.StandingActive))
-			if member.Standing != consensus.StandingUnknown {
+			memberGauges.write("umbra_replica_active", "1 if the replica is a voter that has caught up.", countTrue(!member.Learner && member.RecoveryState == consensus.RecoveryActive))
+			if member.RecoveryState != consensus.RecoveryUnknown {
 				memberGauges.write("umbra_replica_clock_trusted", "1 if the replica's clock agrees with a majority.", countTrue(member.ClockTrusted))
 				memberGauges.write("umbra_replica_clock_step_seconds", "The replica's wall clock minus the time that the shard uses.", member.ClockStep.Seconds())
 				memberGauges.write("umbra_replica_disk_healthy", "1 if the replica's disk syncs in time.", countTrue(member.DiskHealthy))

@@ -141,7 +141,7 @@ func (r *reconciler) changeMembership(ctx context.Context, shardID uint32, group
 			learners = append(learners, member)
 		}
 	}
-	isReachable := func(member consensus.MemberStatus) bool { return member.Standing != consensus.StandingUnknown }
+	isReachable := func(member consensus.MemberStatus) bool { return member.RecoveryState != consensus.RecoveryUnknown }
 	promotableIndex := slices.IndexFunc(learners, isReachable)
 	for _, member := range groupStatus.Members {
 		isReplaceable := member.Learner || len(learners) == 0 || !isReachable(member) && promotableIndex >= 0
@@ -165,7 +165,7 @@ func (r *reconciler) yieldToPreferredLeader(ctx context.Context, shardID uint32,
 	member, _ := findMember(group.Status(), preferred)
 	healthySince := &r.preferredHealthySince[shardID]
 	switch {
-	case preferred == r.name || member.Standing != consensus.StandingActive || !member.DiskHealthy || !member.ClockTrusted:
+	case preferred == r.name || member.RecoveryState != consensus.RecoveryActive || !member.DiskHealthy || !member.ClockTrusted:
 		*healthySince = time.Time{}
 	case healthySince.IsZero():
 		*healthySince = time.Now()

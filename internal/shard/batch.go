@@ -139,7 +139,8 @@ func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []
 			return nil, err
 		}
 		change.Encoded = chunk[index]
-		if c.planner.Observe(change); transaction.RewindsTime {
+		c.planner.Observe(change)
+		if transaction.RewindsTime {
 			c.planner = planner.New(c.state)
 		}
 		c.finished.add(transaction)

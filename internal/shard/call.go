@@ -57,7 +57,8 @@ func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*le
 	// A call is answered as a whole. In rotation among its own tenants, every call would wait for the busiest one's backlog.
 	hasOneTenant := !slices.ContainsFunc(c.commands, func(queued queuedCommand) bool { return queued.tenantHash != c.commands[0].tenantHash })
 	for index := range c.commands {
-		if c.commands[index].queueKey = severalTenantsHash; hasOneTenant {
+		c.commands[index].queueKey = severalTenantsHash
+		if hasOneTenant {
 			c.commands[index].queueKey = c.commands[index].tenantHash
 		}
 	}

@@ -66,9 +66,9 @@ func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
 	return &ledgerpb.Result{Refusal: ledgerpb.Refusal_REFUSAL_EXHAUSTED, Message: "the shard is overloaded: " + cause}
 }
 
-// hasRoom reports whether the log, the store and the publisher can take more work of the class.
-func (c *Core) hasRoom(class commandClass) bool {
-	limits := class.getLimits()
+// hasCapacity reports whether the log, the store and the publisher can take more work of the class.
+func (c *Core) hasCapacity(class commandClass) bool {
+	limits := limitsByClass[class]
 	return c.countUncommitted() < limits.uncommittedTransactions && c.pipeline.proposedBytes < limits.uncommittedBytes &&
 		(class != classTenant || max(c.countUnwritten(), int(c.publishingWorker.backlog.Load())) < maxUnwrittenTransactions/2)
 }
@@ -101,7 +101,7 @@ func (c *Core) isCutInProgress() bool {
 }
 
 func (c *Core) tickPlanner() {
-	if now := c.getTime(); now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasRoom(classReport) {
+	if now := c.getTime(); now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasCapacity(classReport) {
 		c.planner.Tick(now)
 		c.collectChanges()
 	}
@@ -114,18 +114,18 @@ func (c *Core) runQueue(class commandClass) error {
 		return nil
 	}
 	clock := c.log.Now()
-	sliceEnd := clock.Add(class.getLimits().timeSlice)
+	sliceEnd := clock.Add(limitsByClass[class].timeSlice)
 	chunk := make([]*queuedCommand, 0, ledger.PrefetchCount)
 	for count := 0; count < maxTurnCommands && queue.length > 0 && clock.Before(sliceEnd); count += len(chunk) {
 		now := max(clock.UnixMilli(), c.state.Time())
-		if !c.hasRoom(class) {
+		if !c.hasCapacity(class) {
 			c.refuseOverdue(class, now)
 			break
 		}
 		if class == classReport && c.shouldDelayReports(now) {
 			break
 		}
-		chunk = queue.popChunk(chunk[:0:class.getLimits().chunkSize], now)
+		chunk = queue.popChunk(chunk[:0:limitsByClass[class].chunkSize], now)
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
 		}
@@ -139,7 +139,7 @@ func (c *Core) runQueue(class commandClass) error {
 
 // shouldDelayReports lets the tenants' commands catch up first after a stall, because clients wait for those.
 func (c *Core) shouldDelayReports(now int64) bool {
-	return c.queues[classTenant].computeWaitTime(now) >= minBacklogTime && c.hasRoom(classTenant) &&
+	return c.queues[classTenant].computeWaitTime(now) >= minBacklogTime && c.hasCapacity(classTenant) &&
 		c.queues[classReport].computeWaitTime(now) < maxReportDelay
 }
 
@@ -206,7 +206,8 @@ func (c *Core) setResult(queued *queuedCommand, result *ledgerpb.Result) {
 	if call.session != nil && result.Refusal == ledgerpb.Refusal_REFUSAL_NONE {
 		c.pipeline.registered = append(c.pipeline.registered, &attachedCell{name: queued.command.GetRegister().Cell, session: call.session})
 	}
-	if call.remaining--; call.remaining == 0 {
+	call.remaining--
+	if call.remaining == 0 {
 		c.pipeline.openEffects = append(c.pipeline.openEffects, call.finish)
 	}
 }

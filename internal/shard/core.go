@@ -114,7 +114,7 @@ type Core struct {
 func NewCore(records Store, logger *slog.Logger) (*Core, error) {
 	c := &Core{store: records, logger: logger, isUpgraded: func() bool { return true }}
 	for class := range c.queues {
-		c.queues[class].capacity = commandClass(class).getLimits().capacity
+		c.queues[class].capacity = limitsByClass[class].capacity
 	}
 	return c, c.loadState()
 }
@@ -157,13 +157,13 @@ func (c *Core) Step() error {
 		}
 	}
 	c.flushPublisher()
-	c.followClockBack()
+	c.handleClockRewind()
 	if c.isLeader() {
 		if err := errors.Join(c.runQueues(), c.closeStage()); err != nil {
 			return err
 		}
 	}
-	c.reads.requestTicket(c.log)
+	c.reads.requestReadID(c.log)
 	if index := c.store.DurableIndex(); index != c.durableIndex {
 		c.durableIndex = index
 		c.log.ReportDurable(index)
@@ -189,11 +189,11 @@ func (c *Core) NextWakeTime() int64 {
 		return wakeTime
 	}
 	for class := range classCount {
-		if c.queues[class].length > 0 && c.hasRoom(class) {
+		if c.queues[class].length > 0 && c.hasCapacity(class) {
 			return 0
 		}
 	}
-	if c.hasRoom(classReport) {
+	if c.hasCapacity(classReport) {
 		wakeTime = min(wakeTime, max(c.planner.NextWakeTime(), c.firstTickTime))
 	}
 	if c.pipeline.heldCount > 0 {
@@ -253,9 +253,9 @@ func (c *Core) handleEvent(event consensus.Event) error {
 			c.startPlanner()
 		}
 	case consensus.EventRead:
-		c.pipeline.confirmedTicket = event.Ticket
-		c.pipeline.releaseProven(c.committedSequence)
-		c.runReads(event.Ticket)
+		c.pipeline.confirmedReadID = event.ReadID
+		c.pipeline.releaseConfirmed(c.committedSequence)
+		c.runReads(event.ReadID)
 	case consensus.EventSnapshot:
 		c.stepDown()
 		if err := c.store.InstallSnapshot(event.Position); err != nil {

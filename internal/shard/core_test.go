@@ -42,11 +42,11 @@ func TestNothingIsVisibleBeforeItsCommit(t *testing.T) {
 func TestReplyThatWroteNothingNeedsProofOfLeadership(t *testing.T) {
 	f, _ := newLeader(t, 1)
 	for name, prove := range map[string]func(){
-		"read ticket": f.confirmReads,
+		"read readID": f.confirmReads,
 		"later entry": func() { f.submit(makeSubmit("a", "later")); f.commitProposal() },
 	} {
 		refusal := f.submit(makeCancel("a", "absent"))
-		f.deliverEvent(consensus.Event{Kind: consensus.EventRead, Ticket: f.log.lastTicket - 1})
+		f.deliverEvent(consensus.Event{Kind: consensus.EventRead, ReadID: f.log.lastReadID - 1})
 		if refusal.isDone {
 			t.Fatalf("%s: the reply preceded its proof", name)
 		}
@@ -134,7 +134,7 @@ func TestOutdatedLookupNeverRepeatsAFinishedTask(t *testing.T) {
 
 func TestFloodDelaysNeitherACutNorAnotherTenant(t *testing.T) {
 	f, _ := newLeader(t, 64)
-	limits := classTenant.getLimits()
+	limits := limitsByClass[classTenant]
 	flood := make([]*ledgerpb.Command, limits.capacity)
 	for index := range flood {
 		flood[index] = makeSubmit("flood", fmt.Sprint(index))
@@ -230,7 +230,7 @@ func TestCommandThatWaitedTooLongIsRefused(t *testing.T) {
 func TestReadWithoutQuorumTimesOut(t *testing.T) {
 	f := newFollower(t)
 	var readErr error
-	f.Read(func(*ledger.State, int64) { t.Error("the read ran without a ticket") }, func(err error) { readErr = err })
+	f.Read(func(*ledger.State, int64) { t.Error("the read ran without a readID") }, func(err error) { readErr = err })
 	f.step()
 	f.log.now += readTimeout + maintenanceInterval
 	if f.step(); !errors.Is(readErr, ErrNotLeader) {
@@ -279,7 +279,7 @@ func TestTimeoutsExpireAfterClockStepsBackWithoutTransaction(t *testing.T) {
 	}
 	for cell := range f.State().Cells("") {
 		if cell.Record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED {
-			t.Errorf("cell %s is connected after 10 s of silence, expected it unreachable", cell.Name)
+			t.Errorf("cell %s is connected after 10 s of idleTime, expected it unreachable", cell.Name)
 		}
 	}
 }

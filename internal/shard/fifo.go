@@ -29,7 +29,8 @@ func (f *fifo[T]) pop() T {
 // discard removes the oldest count items.
 func (f *fifo[T]) discard(count int) {
 	clear(f.list()[:count])
-	if f.head += count; f.head == len(f.items) {
+	f.head += count
+	if f.head == len(f.items) {
 		// The start of the array is the most likely to be in the cache.
 		f.items, f.head = f.items[:0], 0
 	}

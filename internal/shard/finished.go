@@ -174,7 +174,7 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 		}
 		task = lookup.Tasks[0]
 	}
-	if isPointerOverruled(task, queued.command.GetSubmit()) {
+	if isPointerSuperseded(task, queued.command.GetSubmit()) {
 		return nil, nil
 	}
 	// An earlier leader may have expired the request ID, and accepted it again.
@@ -184,8 +184,8 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 	return task, nil
 }
 
-// isPointerOverruled reports whether task, which may be nil, is a pointer that
+// isPointerSuperseded reports whether task, which may be nil, is a pointer that
 // must not answer submit: this shard is the owner, or a slot brings another owner with it.
-func isPointerOverruled(task *ledgerpb.Task, submit *ledgerpb.SubmitCommand) bool {
+func isPointerSuperseded(task *ledgerpb.Task, submit *ledgerpb.SubmitCommand) bool {
 	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED && submit.GetHasOwner() && (submit.ForwardTo == nil || *submit.ForwardTo != task.OwnerShard)
 }

@@ -23,7 +23,7 @@ type scriptedLog struct {
 	now        int64
 	term       uint64
 	lastIndex  uint64
-	lastTicket uint64
+	lastReadID uint64
 	proposals  [][]byte
 	events     []consensus.Event
 	onPropose  func([]byte)
@@ -41,7 +41,7 @@ func (l *scriptedLog) TakeEvents() (events []consensus.Event) {
 	return events
 }
 
-func (l *scriptedLog) RequestRead() uint64      { l.lastTicket++; return l.lastTicket }
+func (l *scriptedLog) RequestRead() uint64      { l.lastReadID++; return l.lastReadID }
 func (l *scriptedLog) ReportDurable(uint64)     {}
 func (l *scriptedLog) ReportSnapshotInstalled() {}
 func (l *scriptedLog) Now() time.Time           { return time.UnixMilli(l.now) }
@@ -139,7 +139,7 @@ func (f *fixture) commitProposal() {
 }
 
 func (f *fixture) confirmReads() {
-	f.deliverEvent(consensus.Event{Kind: consensus.EventRead, Ticket: f.log.lastTicket})
+	f.deliverEvent(consensus.Event{Kind: consensus.EventRead, ReadID: f.log.lastReadID})
 }
 
 // settle commits and confirms until the core has no more work.

@@ -24,7 +24,7 @@ const (
 // end of that Step has committed. If the Step changed the state, that commit
 // also proves that this replica still led the shard after the commands arrived,
 // so it covers the replies that wrote nothing. Otherwise the stage gets that
-// proof from a read ticket, or from the commit of any later transaction.
+// proof from a confirmed read, or from the commit of any later transaction.
 type pipeline struct {
 	proposer *proposer
 	// uncommitted holds the changes after the committed sequence. The last
@@ -38,13 +38,13 @@ type pipeline struct {
 	stages     fifo[stage]
 	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
-	confirmedTicket uint64
+	confirmedReadID uint64
 }
 
 type stage struct {
 	sequence uint64
-	// ticket is 0 in a stage with changes.
-	ticket uint64
+	// readID is 0 in a stage with changes.
+	readID uint64
 	// effects run with nil on release, or with ErrNotLeader if the stage is discarded.
 	effects []func(error)
 }
@@ -66,9 +66,9 @@ func (p *pipeline) releaseBefore(sequence uint64) {
 	}
 }
 
-// releaseProven releases the stages that have committed and need no further proof.
-func (p *pipeline) releaseProven(committedSequence uint64) {
-	for p.stages.count() > 0 && p.stages.list()[0].sequence <= committedSequence && p.stages.list()[0].ticket <= p.confirmedTicket {
+// releaseConfirmed releases the stages that have committed and need no further proof.
+func (p *pipeline) releaseConfirmed(committedSequence uint64) {
+	for p.stages.count() > 0 && p.stages.list()[0].sequence <= committedSequence && p.stages.list()[0].readID <= p.confirmedReadID {
 		runEffects(p.stages.pop().effects, nil)
 	}
 }
@@ -104,7 +104,7 @@ func (c *Core) closeStage() (err error) {
 	if p.openCount > 0 {
 		p.stages.push(stage{sequence: c.state.Sequence(), effects: p.openEffects})
 	} else if len(p.openEffects) > 0 {
-		p.stages.push(stage{sequence: c.state.Sequence(), ticket: c.log.RequestRead(), effects: p.openEffects})
+		p.stages.push(stage{sequence: c.state.Sequence(), readID: c.log.RequestRead(), effects: p.openEffects})
 	}
 	p.openCount, p.openEffects = 0, nil
 	if now := c.getTime(); p.heldCount > 0 && (now >= p.lastProposalTime+maxHoldTime || !p.shouldHold()) {
@@ -113,7 +113,8 @@ func (c *Core) closeStage() (err error) {
 		c.encodingWorker.flushJobs(c.runInBackground)
 		p.heldCount, p.lastProposalTime = 0, now
 	}
-	if p.proposedBytes, err = p.proposer.getStatus(); errors.Is(err, consensus.ErrNotLeader) {
+	p.proposedBytes, err = p.proposer.getStatus()
+	if errors.Is(err, consensus.ErrNotLeader) {
 		c.stepDown()
 		return nil
 	}
@@ -132,7 +133,7 @@ func (c *Core) releaseCommitted(committed proposal) {
 		c.committedSequence += uint64(len(stageChanges))
 		changes = changes[len(stageChanges):]
 	}
-	p.releaseProven(c.committedSequence)
+	p.releaseConfirmed(c.committedSequence)
 	c.state.Compact(committed.liveTasks)
 }
 

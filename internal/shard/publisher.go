@@ -120,7 +120,9 @@ func (p *publisher) answerReports(session *Session, reports []*agentpb.NumberedR
 	response.Results = slices.Grow(response.Results, len(reports))
 	for index, numbered := range reports {
 		answer := &answers[index]
-		answer.Cell, answer.Number, answer.Refusal = numbered.Report.Cell, numbered.Number, results[index].Refusal
+		answer.Cell = numbered.Report.Cell
+		answer.Number = numbered.Number
+		answer.Refusal = results[index].Refusal
 		response.Results = append(response.Results, answer)
 	}
 }
@@ -145,7 +147,9 @@ func (p *publisher) sendResponses(now int64, shardCellCount int) {
 		for _, cell := range session.updatedCells {
 			cell.update = nil
 		}
-		session.pending, session.updatedCells, session.lastSendTime = nil, session.updatedCells[:0], now
+		session.pending = nil
+		session.updatedCells = session.updatedCells[:0]
+		session.lastSendTime = now
 		session.sink.Send(response)
 		return true
 	})
@@ -157,10 +161,10 @@ func (p *publisher) maintainSessions(now int64) {
 		bucket := &p.wheel[(now-age)%maintenanceInterval]
 		previousCount := len(*bucket)
 		*bucket = slices.DeleteFunc(*bucket, func(session *Session) bool {
-			switch silence := now - session.lastSendTime; {
-			case silence >= sendTimeout && !session.sink.IsReady():
+			switch idleTime := now - session.lastSendTime; {
+			case idleTime >= sendTimeout && !session.sink.IsReady():
 				p.closeSession(session)
-			case silence >= keepaliveInterval:
+			case idleTime >= keepaliveInterval:
 				p.getPending(session)
 			}
 			return session.isSinkClosed

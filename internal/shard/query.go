@@ -25,12 +25,16 @@ func (r *Replica) Query(ctx context.Context, query *shardpb.Query) (*shardpb.Que
 	done := make(chan error, 1)
 	err := r.postAndWait(ctx, func() {
 		r.core.Read(func(state *ledger.State, now int64) {
-			result.Sequence, result.Time, result.SlotFence, result.Reconciling = state.Sequence(), now, state.SlotFence(), state.IsReconciling()
+			result.Sequence = state.Sequence()
+			result.Time = now
+			result.SlotFence = state.SlotFence()
+			result.Reconciling = state.IsReconciling()
 			isComplete = r.core.queryState(query, page, result)
 		}, func(err error) { done <- err })
 	}, done)
 	if err == nil && !isComplete {
-		if err = r.store.WaitUntilWritten(ctx, result.Sequence); err == nil {
+		err = r.store.WaitUntilWritten(ctx, result.Sequence)
+		if err == nil {
 			err = queryStore(r.store, query, page, result)
 		}
 	}

@@ -36,17 +36,11 @@ type classLimits struct {
 	uncommittedBytes        int
 }
 
-func (c commandClass) getLimits() classLimits {
-	switch c {
-	case classControl:
-		return classLimits{1 << 16, 4 * time.Millisecond, 1, 1 << 15, 64 << 20}
-	case classReport:
-		return classLimits{1 << 18, 2 * time.Millisecond, ledger.PrefetchCount, 1 << 14, 32 << 20}
-	case classRegistration:
-		return classLimits{1 << 18, time.Millisecond / 2, 8, 1 << 14, 32 << 20}
-	default:
-		return classLimits{1 << 15, time.Millisecond, 16, 1 << 13, 16 << 20}
-	}
+var limitsByClass = [classCount]classLimits{
+	classControl:      {capacity: 1 << 16, timeSlice: 4 * time.Millisecond, chunkSize: 1, uncommittedTransactions: 1 << 15, uncommittedBytes: 64 << 20},
+	classReport:       {capacity: 1 << 18, timeSlice: 2 * time.Millisecond, chunkSize: ledger.PrefetchCount, uncommittedTransactions: 1 << 14, uncommittedBytes: 32 << 20},
+	classRegistration: {capacity: 1 << 18, timeSlice: time.Millisecond / 2, chunkSize: 8, uncommittedTransactions: 1 << 14, uncommittedBytes: 32 << 20},
+	classTenant:       {capacity: 1 << 15, timeSlice: time.Millisecond, chunkSize: 16, uncommittedTransactions: 1 << 13, uncommittedBytes: 16 << 20},
 }
 
 // classifyCommand returns the command's class, and its tenant if that is classTenant.
@@ -77,9 +71,9 @@ const (
 // is congested, and then its tenants in rotation until it is empty. Rotation after
 // every short stall would leave the whole backlog to the busiest tenants, for several times as long.
 //
-// A tenant may queue as many commands as the whole queue still has room for.
-// One tenant that floods therefore gets half the capacity, n of them get
-// 1/(n+1) each, and there is always room for a tenant that has nothing queued.
+// A tenant's command is accepted while the tenant's length is below capacity-length.
+// One flooding tenant therefore gets half the capacity, n of them get 1/(n+1)
+// each, and the first command of any other tenant is accepted.
 type commandQueue struct {
 	capacity int
 	length   int
@@ -111,7 +105,8 @@ func (q *commandQueue) push(command *queuedCommand) bool {
 }
 
 func (q *commandQueue) beginRotation() {
-	for q.length = 0; q.arrivals.count() > 0; {
+	q.length = 0
+	for q.arrivals.count() > 0 {
 		q.pushForTenant(q.arrivals.pop())
 	}
 }
@@ -162,7 +157,8 @@ func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedComm
 
 // pop requires a nonempty queue.
 func (q *commandQueue) pop() *queuedCommand {
-	if q.length--; q.arrivals.count() > 0 {
+	q.length--
+	if q.arrivals.count() > 0 {
 		return q.arrivals.pop()
 	}
 	command := q.rotation.pop()

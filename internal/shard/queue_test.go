@@ -10,7 +10,7 @@ import (
 )
 
 func TestQueueRotatesOnlyWhileCongested(t *testing.T) {
-	queue := commandQueue{capacity: classTenant.getLimits().capacity}
+	queue := commandQueue{capacity: limitsByClass[classTenant].capacity}
 	flood := strings.Repeat("a", maxOrderedCommands)
 	// Each letter is a command of that tenant. The cases share the queue, which each leaves empty.
 	for _, test := range []struct {

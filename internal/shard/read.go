@@ -8,15 +8,15 @@ const (
 	readTimeout = 1000
 )
 
-// readQueue holds the reads that wait for their ticket. The reads of one Step share a ticket.
+// readQueue holds the reads that wait for their read ID. The reads of one Step share a read ID.
 type readQueue struct {
 	reads fifo[queuedRead]
-	// unticketedCount is the number of the newest reads that have no ticket yet.
-	unticketedCount int
+	// unrequestedCount is the number of the newest reads that have no read ID yet.
+	unrequestedCount int
 }
 
 type queuedRead struct {
-	ticket      uint64
+	readID      uint64
 	arrivalTime int64
 	inspect     func(state *ledger.State, now int64)
 	done        func(error)
@@ -33,23 +33,23 @@ func (c *Core) Read(inspect func(state *ledger.State, now int64), done func(erro
 		return
 	}
 	c.reads.reads.push(queuedRead{arrivalTime: c.getTime(), inspect: inspect, done: done})
-	c.reads.unticketedCount++
+	c.reads.unrequestedCount++
 }
 
-func (q *readQueue) requestTicket(log Log) {
-	if q.unticketedCount == 0 {
+func (q *readQueue) requestReadID(log Log) {
+	if q.unrequestedCount == 0 {
 		return
 	}
-	ticket := log.RequestRead()
-	for index := q.reads.count() - q.unticketedCount; index < q.reads.count(); index++ {
-		q.reads.list()[index].ticket = ticket
+	readID := log.RequestRead()
+	for index := q.reads.count() - q.unrequestedCount; index < q.reads.count(); index++ {
+		q.reads.list()[index].readID = readID
 	}
-	q.unticketedCount = 0
+	q.unrequestedCount = 0
 }
 
-func (c *Core) runReads(ticket uint64) {
+func (c *Core) runReads(readID uint64) {
 	q := &c.reads
-	for q.reads.count() > q.unticketedCount && q.reads.list()[0].ticket <= ticket {
+	for q.reads.count() > q.unrequestedCount && q.reads.list()[0].readID <= readID {
 		read := q.reads.pop()
 		read.inspect(c.state, c.getTime())
 		c.pipeline.runWhenCommitted(read.done)
@@ -57,13 +57,14 @@ func (c *Core) runReads(ticket uint64) {
 }
 
 func (q *readQueue) expire(now int64) {
-	for q.reads.count() > q.unticketedCount && now-q.reads.list()[0].arrivalTime > readTimeout {
+	for q.reads.count() > q.unrequestedCount && now-q.reads.list()[0].arrivalTime > readTimeout {
 		q.reads.pop().done(ErrNotLeader)
 	}
 }
 
 func (q *readQueue) failAll() {
-	for q.unticketedCount = 0; q.reads.count() > 0; {
+	q.unrequestedCount = 0
+	for q.reads.count() > 0 {
 		q.reads.pop().done(ErrNotLeader)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -59,7 +60,7 @@ type Replica struct {
 
 	// inbox holds functions to run on the core's goroutine.
 	inbox   chan func()
-	wake    chan struct{}
+	wake    wait.Signal
 	stop    context.CancelFunc
 	stopped chan struct{}
 	// err is why the replica stopped by itself. It is set before stopped is closed.
@@ -82,7 +83,7 @@ type LeaderView struct {
 func Open(config Config) (*Replica, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("shard", config.ID)
-	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: wait.NewSignal(), stopped: make(chan struct{})}
 	err := r.openCore()
 	if errors.Is(err, store.ErrCorrupt) {
 		err = r.openCore()

@@ -10,14 +10,16 @@ import (
 // It exceeds the difference between two leaders whose clocks agree.
 const maxLedgerLead = 3_000
 
-// followClockBack restarts the timers if the clock has stepped back past them, or none would expire until it reached them again.
-func (c *Core) followClockBack() {
+// handleClockRewind restarts the timers if the clock has stepped back past them, or none would expire until it reached them again.
+func (c *Core) handleClockRewind() {
 	isRewound := c.isLeader() && c.rewindLedger()
 	if !isRewound && max(c.lastMaintenanceTime, c.firstTickTime)-c.getTime() <= maxLedgerLead {
 		return
 	}
 	c.planner = planner.New(c.state)
-	c.pipeline.lastProposalTime, c.cutStartTime, c.firstTickTime = 0, 0, 0
+	c.pipeline.lastProposalTime = 0
+	c.cutStartTime = 0
+	c.firstTickTime = 0
 	if c.isLeader() {
 		c.startPlanner()
 		// Agents take the time from a new session at once, and from an open one only after a while.

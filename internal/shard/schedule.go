@@ -35,7 +35,7 @@ func (p *publisher) publishChange(change *ledger.Change) {
 	})
 }
 
-// updateBlock is an update with room for the exits that most have.
+// updateBlock is an update with capacity for the exits that most have.
 type updateBlock struct {
 	update         agentpb.ScheduleUpdate
 	removedTaskIDs [2]uint64

@@ -163,7 +163,9 @@ func (c *Core) newReportCall(session *Session, reports []*agentpb.NumberedReport
 	commands := make([]*ledgerpb.Command, len(reports))
 	for index, numbered := range reports {
 		m := &messages[index]
-		m.command.Kind, m.kind.Report, commands[index] = &m.kind, numbered.Report, &m.command
+		m.command.Kind = &m.kind
+		m.kind.Report = numbered.Report
+		commands[index] = &m.command
 	}
 	return newCall(commands, nil, func(results []*ledgerpb.Result, err error) {
 		if err == nil {

@@ -112,10 +112,7 @@ func (r *Replica) sendResponses(ctx context.Context, stream SessionStream, sink 
 		}
 		sink.isBusy.Store(false)
 		if sink.isAwaited.Swap(false) {
-			select {
-			case r.wake <- struct{}{}:
-			default:
-			}
+			r.wake.Notify()
 		}
 	}
 }
@@ -128,7 +125,9 @@ func sendInParts(stream SessionStream, response *agentpb.SessionResponse) error 
 			if err := stream.Send(&agentpb.SessionResponse{LedgerTime: response.LedgerTime, ShardCellCount: response.ShardCellCount, Updates: response.Updates[:index]}); err != nil {
 				return err
 			}
-			response.Updates, index, byteCount = response.Updates[index:], 0, 0
+			response.Updates = response.Updates[index:]
+			index = 0
+			byteCount = 0
 		}
 		byteCount += response.Updates[index].SizeVT()
 	}

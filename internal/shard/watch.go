@@ -14,8 +14,8 @@ import (
 
 const (
 	pollTimeout = time.Second
-	// pollPause keeps a selective watcher from waking for every entry.
-	pollPause = 5 * time.Millisecond
+	// pollDelay keeps a selective watcher from waking for every entry.
+	pollDelay = 5 * time.Millisecond
 	// pollResultBytes is the size at which a result takes no more transactions.
 	pollResultBytes    = 256 << 10
 	maxTenantFeedScans = 4
@@ -40,7 +40,8 @@ func (r *Replica) Poll(ctx context.Context, request *shardpb.WatchRequest) (*sha
 	defer cancel()
 	err := r.collectChanges(pollContext, request, result)
 	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		if err = nil; result.Sequence == request.After && !r.isFollowingLog() {
+		err = nil
+		if result.Sequence == request.After && !r.isFollowingLog() {
 			err = ErrNotLeader
 		}
 	}
@@ -53,7 +54,7 @@ func (r *Replica) Poll(ctx context.Context, request *shardpb.WatchRequest) (*sha
 // isFollowingLog reports whether a new commit would reach this replica.
 func (r *Replica) isFollowingLog() bool {
 	status := r.group.Status()
-	return status.Leader != "" && status.Standing == consensus.StandingActive && !status.Removed
+	return status.Leader != "" && status.RecoveryState == consensus.RecoveryActive && !status.Removed
 }
 
 // collectChanges advances result until it has a transaction.
@@ -71,7 +72,7 @@ func (r *Replica) collectChanges(ctx context.Context, request *shardpb.WatchRequ
 		if key, isIndexed := findWatchKey(request); isIndexed {
 			result.Sequence = r.watchIndex.skipOtherChanges(ctx, r.store, key, result.Sequence)
 		} else if result.Sequence == r.store.AppendedSequence() {
-			time.Sleep(pollPause)
+			time.Sleep(pollDelay)
 		}
 	}
 	return ctx.Err()

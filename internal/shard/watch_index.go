@@ -89,13 +89,14 @@ func (x *watchIndex) addWaiter(feed changeFeed, key store.RequestKey, waiter *wa
 // wakeWaiter requires the mutex.
 func (x *watchIndex) wakeWaiter(key store.RequestKey, waiter *watchWaiter, cursor uint64) {
 	waiter.woken <- max(waiter.after, cursor)
-	if delete(x.waiters[key], waiter); len(x.waiters[key]) == 0 {
+	delete(x.waiters[key], waiter)
+	if len(x.waiters[key]) == 0 {
 		delete(x.waiters, key)
 	}
 }
 
 func (x *watchIndex) followFeed(feed changeFeed, after uint64) {
-	for isNeeded := true; isNeeded; time.Sleep(pollPause) {
+	for isNeeded := true; isNeeded; time.Sleep(pollDelay) {
 		ctx, cancel := context.WithTimeout(context.Background(), pollTimeout)
 		var transactions []*ledgerpb.Transaction
 		err := feed.WaitUntilAppended(ctx, after+1)

@@ -61,7 +61,7 @@ func TestWatchIndexSkipsOnlyOtherTasksAndWakesWithoutDelay(t *testing.T) {
 					if cursor < after || slices.ContainsFunc(feed.transactions[after:cursor], isSelected) {
 						t.Errorf("%v: skipped from %d to %d, past a selected task", key, after, cursor)
 					}
-					if lag := feed.AppendedSequence() - cursor; lag > 2*uint64(pollPause.Milliseconds()) {
+					if lag := feed.AppendedSequence() - cursor; lag > 2*uint64(pollDelay.Milliseconds()) {
 						t.Errorf("%v: the cursor %d lags by %d transactions", key, cursor, lag)
 					}
 					skippedCount += cursor - after

@@ -65,6 +65,7 @@ func (w *worker) runJobs() {
 func (w *worker) takeJobs() (jobs []job) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	jobs, w.queued, w.isRunning = w.queued, nil, len(w.queued) > 0
+	jobs, w.queued = w.queued, nil
+	w.isRunning = len(jobs) > 0
 	return jobs
 }

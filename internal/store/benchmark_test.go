@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -54,7 +54,7 @@ func BenchmarkStore(b *testing.B) {
 	for entryIndex := 0; b.Loop(); entryIndex++ {
 		time.Sleep(time.Until(startTime.Add(time.Duration(entryIndex) * time.Millisecond)))
 		now := 1_800_000_000_000 + int64(entryIndex)
-		commit, batch := Commit{Position: consensus.Position{Index: uint64(entryIndex + 2), Term: 1}}, &storepb.Batch{}
+		commit, batch := Commit{Position: raftlog.Position{Index: uint64(entryIndex + 2), Term: 1}}, &storepb.Batch{}
 		addTask := func(old, task *ledgerpb.Task) {
 			sequence++
 			transaction := &ledgerpb.Transaction{Sequence: sequence, Time: now, Tasks: []*ledgerpb.Task{task}}
@@ -81,7 +81,7 @@ func BenchmarkStore(b *testing.B) {
 		commit.Data = require.Value(batch.MarshalVT())
 		f.Append(commit)
 		if sequence > 8*writeTransactions {
-			if err := f.waitFor(b.Context(), &f.written, sequence-8*writeTransactions); err != nil {
+			if err := f.waitForWatermark(b.Context(), &f.written, sequence-8*writeTransactions); err != nil {
 				b.Fatal(err)
 			}
 		}

@@ -116,7 +116,8 @@ func deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte) (err error) {
 		if length < 0 {
 			return protowire.ParseError(length)
 		}
-		if keys = keys[length:]; !bytes.HasPrefix(key, []byte{tableDecisions}) {
+		keys = keys[length:]
+		if !bytes.HasPrefix(key, []byte{tableDecisions}) {
 			rows.delete(key)
 			continue
 		}

@@ -151,11 +151,11 @@ func (s *Store) exciseFeed(floor uint64) error {
 	if floor == w.excisedFeedFloor {
 		return nil
 	}
-	if job := s.baseCompactionJob.Load(); job != 0 && job == cmp.Or(w.awaitedJob, job) {
-		w.awaitedJob = job
+	if job := s.baseCompactionJob.Load(); job != 0 && job == cmp.Or(w.awaitedCompactionJob, job) {
+		w.awaitedCompactionJob = job
 		return nil
 	}
-	w.awaitedJob = 0
+	w.awaitedCompactionJob = 0
 	w.excisedFeedFloor = floor
 	return w.db.Excise(context.Background(), pebble.KeyRange{Start: makeNumberKey(tableFeed), End: makeNumberKey(tableFeed, floor+1)})
 }

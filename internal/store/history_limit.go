@@ -77,7 +77,8 @@ func (h *historyLimiter) updateFullTenants(usages *usageTable, policy *ledgerpb.
 			checkTenant(total.Usage)
 		}
 	}
-	if h.policy = policy; len(changes) > 0 {
+	h.policy = policy
+	if len(changes) > 0 {
 		fullTenants := map[string]bool{}
 		maps.Copy(fullTenants, h.fullTenants)
 		maps.Copy(fullTenants, changes)

@@ -37,7 +37,9 @@ type tableTail struct {
 
 // addRow keeps a reference to value.
 func (t *tableTail) addRow(number uint64, value []byte) {
-	t.numbers, t.values, t.byteCount = append(t.numbers, number), append(t.values, value), t.byteCount+len(value)
+	t.numbers = append(t.numbers, number)
+	t.values = append(t.values, value)
+	t.byteCount = t.byteCount + len(value)
 }
 
 func (t *tableTail) copyRows(set func(key, value []byte) error) error {
@@ -93,7 +95,10 @@ func moveTails(db *pebble.DB, batch *pebble.Batch, tails ...*tableTail) error {
 			return err
 		}
 		clear(tail.values)
-		tail.numbers, tail.values, tail.byteCount, tail.path = tail.numbers[:0], tail.values[:0], 0, ""
+		tail.numbers = tail.numbers[:0]
+		tail.values = tail.values[:0]
+		tail.byteCount = 0
+		tail.path = ""
 	}
 	if len(paths) == 0 {
 		return nil
@@ -104,8 +109,8 @@ func moveTails(db *pebble.DB, batch *pebble.Batch, tails ...*tableTail) error {
 // discardTails removes the rows that were ingested after the write that progress describes.
 func (s *Store) discardTails(progress *storepb.Progress) error {
 	for _, start := range [][]byte{
-		makeNumberKey(tableShortTasks, progress.YoungFloor+1),
-		makeNumberKey(tableLiveTasks, progress.YoungFloor+1),
+		makeNumberKey(tableShortTasks, progress.FlushedTaskId+1),
+		makeNumberKey(tableLiveTasks, progress.FlushedTaskId+1),
 		makeNumberKey(tableFeed, progress.Sequence+1),
 	} {
 		err := s.scanRows(start[:1], start, func(_, _ []byte) (bool, error) {

@@ -19,7 +19,7 @@ const (
 	tableSpecs         = 'b' // task id -> a large Spec, which the task's other rows and the feed may omit
 	tableCells         = 'c' // name -> Cell
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
-	tableShortTasks    = 'e' // task id -> a Task that finished while it was young
+	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed
 	tableFinishedTasks = 'f' // task id -> any other finished Task
 	tableLiveTasks     = 'l' // task id -> Task
 	tableProgress      = 'm' // -> Progress
@@ -64,7 +64,7 @@ func makeNameKey(table byte, names ...string) []byte {
 	return key
 }
 
-// appendName adds 1 to each byte of name, which UTF-8 has room for, and
+// appendName adds 1 to each byte of name, which cannot overflow in UTF-8, and
 // terminates it with 0. The encoding keeps the order of names, and no encoded
 // name is a prefix of another.
 func appendName(key []byte, name string) []byte {

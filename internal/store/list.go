@@ -87,7 +87,8 @@ func (s *Store) listNamedTasks(filter *storepb.TaskFilter, page Page) ([]*ledger
 		if err != nil {
 			return nil, nil, err
 		}
-		if byteCount += task.SizeVT(); MatchTask(filter, task) {
+		byteCount += task.SizeVT()
+		if MatchTask(filter, task) {
 			tasks = append(tasks, task)
 		}
 	}

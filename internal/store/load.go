@@ -6,7 +6,7 @@ import (
 	"errors"
 	"runtime"
 
-	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -16,10 +16,10 @@ const loadChunkRecords = 128
 // Load passes every live record to visit, cells before tasks before objects,
 // and returns the log position that they reflect. It reads no history.
 // Nothing may have been appended since Open or InstallSnapshot.
-func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
+func (s *Store) Load(visit func(*ledgerpb.Transaction)) (raftlog.Position, error) {
 	progress, err := s.readProgress()
 	if err != nil {
-		return consensus.Position{}, err
+		return raftlog.Position{}, err
 	}
 	visitChunk := func(chunk *ledgerpb.Transaction) {
 		chunk.Sequence, chunk.Time = progress.Sequence, progress.Time
@@ -33,7 +33,7 @@ func (s *Store) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, err
 		scanRecords(s, tableCells, func(cell *ledgerpb.Cell) { first.Cells = append(first.Cells, cell) }),
 	)
 	if err != nil {
-		return consensus.Position{}, err
+		return raftlog.Position{}, err
 	}
 	visitChunk(first)
 	return getPosition(progress), errors.Join(
@@ -69,7 +69,8 @@ func scanChunks[R any, M message[R]](s *Store, table byte, complete func([]M) er
 		defer close(chunks)
 		var rows []row
 		scanErr := s.scanRows(makeNumberKey(table), nil, func(key, value []byte) (bool, error) {
-			if rows = append(rows, row{key: bytes.Clone(key), value: bytes.Clone(value)}); len(rows) == loadChunkRecords {
+			rows = append(rows, row{key: bytes.Clone(key), value: bytes.Clone(value)})
+			if len(rows) == loadChunkRecords {
 				startDecoding(rows, nil)
 				rows = make([]row, 0, loadChunkRecords)
 			}
@@ -79,7 +80,8 @@ func scanChunks[R any, M message[R]](s *Store, table byte, complete func([]M) er
 	}()
 	for result := range chunks {
 		decoded := <-result
-		if err = cmp.Or(err, decoded.err); err == nil {
+		err = cmp.Or(err, decoded.err)
+		if err == nil {
 			visit(decoded.records)
 		}
 	}

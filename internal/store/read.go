@@ -48,8 +48,8 @@ func (s *Store) FindFinishedTasks(keys []RequestKey) (*Lookup, error) {
 func (s *Store) FindTask(key RequestKey) (*ledgerpb.Task, error) {
 	task, err := s.readRequest(key)
 	if task != nil {
-		// The record of a young task may be from the write in progress.
-		err = s.waitFor(context.Background(), &s.written, s.young.getSequence())
+		// The record of an unflushed task may be from the write in progress.
+		err = s.waitForWatermark(context.Background(), &s.written, s.unflushed.getSequence())
 	}
 	return task, err
 }
@@ -87,7 +87,8 @@ func (s *Store) ListDecisions(task *ledgerpb.Task) ([]*ledgerpb.Decision, error)
 		return true, s.decodeRecord(key, value, decisions[len(decisions)-1])
 	})
 	// Without its first version, the task has expired since it was read.
-	if decisions = append(decisions, task.Decision); err != nil || decisions[0].Version != 1 {
+	decisions = append(decisions, task.Decision)
+	if err != nil || decisions[0].Version != 1 {
 		return nil, err
 	}
 	return decisions, nil
@@ -105,7 +106,7 @@ func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64)
 	if len(candidates) == 0 {
 		return nil
 	}
-	if err := s.acquire(); err != nil {
+	if err := s.acquireDatabase(); err != nil {
 		return err
 	}
 	defer s.users.Done()
@@ -136,10 +137,10 @@ func (s *Store) visitTaskIDs(keys []RequestKey, visit func(index int, id uint64)
 	return nil
 }
 
-// readTask returns the task with the given id if it is young or in one of tables, or nil.
+// readTask returns the task with the given id if it is unflushed or in one of tables, or nil.
 // It searches in the order in which a task moves, so it finds one that moves meanwhile.
 func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
-	if record := s.young.findRecord(id); record != nil {
+	if record := s.unflushed.findRecord(id); record != nil {
 		return s.decodeTask(id, record)
 	}
 	task := &ledgerpb.Task{}
@@ -175,7 +176,7 @@ func (s *Store) readProgress() (*storepb.Progress, error) {
 
 // readRecord decodes a row into record. found is false after an error.
 func (s *Store) readRecord(key []byte, record proto.Message) (found bool, err error) {
-	if err := s.acquire(); err != nil {
+	if err := s.acquireDatabase(); err != nil {
 		return false, err
 	}
 	defer s.users.Done()
@@ -204,7 +205,7 @@ func (s *Store) decodeRecord(key, value []byte, record proto.Message) (err error
 
 // scanRows visits, until visit returns false, the rows with the given prefix whose key is at least start.
 func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bool, error)) error {
-	if err := s.acquire(); err != nil {
+	if err := s.acquireDatabase(); err != nil {
 		return err
 	}
 	defer s.users.Done()
@@ -217,7 +218,8 @@ func (s *Store) scanRows(prefix, start []byte, visit func(key, value []byte) (bo
 	}
 	for iterator.SeekGE(start); iterator.Valid(); iterator.Next() {
 		var isContinuing bool
-		if isContinuing, err = visit(iterator.Key(), iterator.Value()); !isContinuing || err != nil {
+		isContinuing, err = visit(iterator.Key(), iterator.Value())
+		if !isContinuing || err != nil {
 			break
 		}
 	}

@@ -24,15 +24,15 @@ const (
 type requestFilter struct {
 	seed  maphash.Seed
 	words []atomic.Uint64
-	// room is how many more keys may be added before the filter is rebuilt.
-	room atomic.Int64
+	// remainingKeyCount is how many more keys may be added before the filter is rebuilt.
+	remainingKeyCount atomic.Int64
 }
 
-// newRequestFilter returns a filter with room for at least twice keyCount.
+// newRequestFilter returns a filter with capacity for at least twice keyCount.
 func newRequestFilter(keyCount int) *requestFilter {
 	wordCount := min(max(minFilterWords, 1<<bits.Len(uint(2*keyCount/filterKeysPerWord))), maxFilterWords)
 	f := &requestFilter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, wordCount)}
-	f.room.Store(int64(max(wordCount*filterKeysPerWord, 2*keyCount)))
+	f.remainingKeyCount.Store(int64(max(wordCount*filterKeysPerWord, 2*keyCount)))
 	return f
 }
 
@@ -50,7 +50,7 @@ func (f *requestFilter) add(key []byte) {
 	if f != nil {
 		word, mask := f.locateBits(key[:len(key)-numberBytes])
 		word.Or(mask)
-		f.room.Add(-1)
+		f.remainingKeyCount.Add(-1)
 	}
 }
 
@@ -66,7 +66,7 @@ func (f *requestFilter) mayContain(prefix []byte) bool {
 // maintainFilter starts a rebuild if one is due. The caller holds writerMutex.
 func (s *Store) maintainFilter() {
 	w := s.writer
-	if w.isRebuildingFilter || w.filter != nil && w.filter.room.Load() > 0 || s.acquire() != nil {
+	if w.isRebuildingFilter || w.filter != nil && w.filter.remainingKeyCount.Load() > 0 || s.acquireDatabase() != nil {
 		return
 	}
 	w.isRebuildingFilter = true
@@ -94,7 +94,9 @@ func (s *Store) rebuildFilter(w *writer) error {
 	}
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
-	w.filter, w.nextFilter, w.isRebuildingFilter = filter, nil, false
+	w.filter = filter
+	w.nextFilter = nil
+	w.isRebuildingFilter = false
 	// A snapshot may have replaced the writer and the rows.
 	if s.writer == w {
 		s.filter.Store(filter)

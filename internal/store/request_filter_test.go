@@ -14,7 +14,7 @@ import (
 // waitForFilter waits until readers use a filter other than previous, and returns it.
 func (f *fixture) waitForFilter(previous *requestFilter) *requestFilter {
 	for f.filter.Load() == previous {
-		f.requestWrite()
+		f.wakeWriter.Notify()
 		time.Sleep(time.Millisecond)
 	}
 	return f.filter.Load()
@@ -22,7 +22,7 @@ func (f *fixture) waitForFilter(previous *requestFilter) *requestFilter {
 
 func TestFullFilterPassesEveryAddedKeyAndFewOthers(t *testing.T) {
 	filter := newRequestFilter(0)
-	keyCount := int(filter.room.Load())
+	keyCount := int(filter.remainingKeyCount.Load())
 	for index := range keyCount {
 		filter.add(appendRequestKey(nil, &ledgerpb.Task{Tenant: "a", RequestId: strconv.Itoa(index)}))
 	}
@@ -55,7 +55,7 @@ func TestLookupFindsEveryTaskAcrossFilterRebuilds(t *testing.T) {
 	}
 	// Writes go on during each rebuild.
 	for filter := f.waitForFilter(nil); len(keys) < 2000; filter = f.filter.Load() {
-		for filter.room.Store(0); f.filter.Load() == filter; f.waitUntilWritten() {
+		for filter.remainingKeyCount.Store(0); f.filter.Load() == filter; f.waitUntilWritten() {
 			keys = append(keys, RequestKey{"a", strconv.Itoa(len(keys))})
 			f.putTask("a", keys[len(keys)-1].RequestID, succeeded)
 		}

@@ -82,7 +82,9 @@ func (b *rowBuffer) moveTo(batch *pebble.Batch) error {
 		}
 	}
 	clear(b.rows)
-	b.rows, b.keys, b.order = b.rows[:0], b.keys[:0], b.order[:0]
+	b.rows = b.rows[:0]
+	b.keys = b.keys[:0]
+	b.order = b.order[:0]
 	return err
 }
 

@@ -25,7 +25,7 @@ func (w *writer) addCommit(commit Commit) {
 		w.addOtherRecords(change)
 		w.progress.Sequence, w.progress.Time = transaction.Sequence, transaction.Time
 	}
-	w.young.addBatch(commit.Data, w.progress.Sequence, w.progress.YoungFloor, commit.Changes[0].Transaction.Time)
+	w.unflushed.addBatch(commit.Data, w.progress.Sequence, w.progress.FlushedTaskId, commit.Changes[0].Transaction.Time)
 }
 
 // prefetchChanges loads what addTask reads, which another core wrote. Each loop follows one level of pointers.
@@ -61,9 +61,9 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	} else if superseded := old.Decision; superseded.GetVersion() != task.Decision.GetVersion() {
 		w.rows.putRecord(makeNumberKey(tableDecisions, task.Id, superseded.GetVersion()), superseded)
 	}
-	isYoung := task.Id > w.progress.YoungFloor
+	isUnflushed := task.Id > w.progress.FlushedTaskId
 	if !ledger.IsFinished(task) {
-		if !isYoung {
+		if !isUnflushed {
 			w.rows.put(makeNumberKey(tableLiveTasks, task.Id), encodedTask)
 		}
 		return
@@ -73,7 +73,7 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 		byteCount += task.Spec.SizeVT()
 	}
 	mayHaveSpecRow := byteCount > ledger.MaxInlineSpecBytes
-	if isYoung {
+	if isUnflushed {
 		w.expiry.addTask(task, tableShortTasks, mayHaveSpecRow, now)
 	} else {
 		w.rows.delete(makeNumberKey(tableLiveTasks, task.Id))

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
 
@@ -28,22 +28,22 @@ const (
 type snapshot struct {
 	store         *Store
 	formatVersion uint32
-	position      consensus.Position
+	position      raftlog.Position
 	iterator      *pebble.Iterator
 }
 
 // OpenSnapshot returns a view of everything that has been appended.
-func (s *Store) OpenSnapshot() (consensus.Snapshot, error) {
+func (s *Store) OpenSnapshot() (raftlog.Snapshot, error) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	if err := s.writePending(); err != nil {
 		return nil, err
 	}
-	if err := s.writeYoungTasks(s.writer); err != nil {
+	if err := s.flushTasks(s.writer); err != nil {
 		s.stop(err)
 		return nil, err
 	}
-	if err := s.acquire(); err != nil {
+	if err := s.acquireDatabase(); err != nil {
 		return nil, err
 	}
 	// An iterator, unlike a pebble.Snapshot, keeps its view across an ingestion that excises.
@@ -55,11 +55,11 @@ func (s *Store) OpenSnapshot() (consensus.Snapshot, error) {
 	return &snapshot{store: s, formatVersion: s.writer.progress.FormatVersion, position: getPosition(s.writer.progress), iterator: iterator}, nil
 }
 
-func getPosition(progress *storepb.Progress) consensus.Position {
-	return consensus.Position{Index: progress.Index, Term: progress.Term}
+func getPosition(progress *storepb.Progress) raftlog.Position {
+	return raftlog.Position{Index: progress.Index, Term: progress.Term}
 }
 
-func (v *snapshot) Position() consensus.Position { return v.position }
+func (v *snapshot) Position() raftlog.Position { return v.position }
 
 func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
 	var byteCount int64
@@ -98,8 +98,8 @@ func (s *Store) getStagingDirectory() string {
 }
 
 // StageSnapshot stores a snapshot's stream for InstallSnapshot.
-func (s *Store) StageSnapshot(position consensus.Position, source io.Reader) error {
-	if err := s.acquire(); err != nil {
+func (s *Store) StageSnapshot(position raftlog.Position, source io.Reader) error {
+	if err := s.acquireDatabase(); err != nil {
 		return err
 	}
 	defer s.users.Done()
@@ -132,7 +132,7 @@ func (s *Store) StageSnapshot(position consensus.Position, source io.Reader) err
 }
 
 type stagedSnapshot struct {
-	position consensus.Position
+	position raftlog.Position
 	tables   []string
 }
 
@@ -164,8 +164,8 @@ func readField(reader *bufio.Reader, buffer []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length > consensus.MaxEntryBytes {
-		return nil, fmt.Errorf("field length=%d exceeds %d", length, consensus.MaxEntryBytes)
+	if length > raftlog.MaxEntryBytes {
+		return nil, fmt.Errorf("field length=%d exceeds %d", length, raftlog.MaxEntryBytes)
 	}
 	buffer = slices.Grow(buffer[:0], int(length))[:length]
 	_, err = io.ReadFull(reader, buffer)
@@ -174,7 +174,7 @@ func readField(reader *bufio.Reader, buffer []byte) ([]byte, error) {
 
 // InstallSnapshot replaces the content of the store, atomically and durably,
 // with the snapshot that was staged at position.
-func (s *Store) InstallSnapshot(position consensus.Position) error {
+func (s *Store) InstallSnapshot(position raftlog.Position) error {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
 	staged := s.staged.Swap(nil)

@@ -28,7 +28,7 @@ func MayOmitSpecs(batch []byte) bool {
 }
 
 // writeSpecs gives the large specs of commits their rows. It commits a batch of
-// its own, because the records of young tasks are visible before the write's batch.
+// its own, because the records of unflushed tasks are visible before the write's batch.
 func (s *Store) writeSpecs(w *writer, commits []Commit) error {
 	batch := w.db.NewBatch()
 	defer batch.Close()
@@ -58,7 +58,8 @@ func (s *Store) addSpec(w *writer, batch *pebble.Batch, task *ledgerpb.Task, isI
 		return nil
 	}
 	key, hasRow := makeNumberKey(tableSpecs, task.Id), w.liveSpecIDs[task.Id]
-	if w.liveSpecIDs[task.Id] = true; isFinished {
+	w.liveSpecIDs[task.Id] = true
+	if isFinished {
 		delete(w.liveSpecIDs, task.Id)
 	}
 	if !isInline && !hasRow {

@@ -24,7 +24,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
-	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
@@ -65,7 +66,7 @@ type Config struct {
 
 // Commit is one committed log entry and its effect.
 type Commit struct {
-	Position consensus.Position
+	Position raftlog.Position
 	// Data is the encoded storepb.Batch whose transactions caused Changes. It
 	// is not used without them.
 	Data    []byte
@@ -83,7 +84,7 @@ type Store struct {
 
 	writerMutex sync.Mutex
 	writer      *writer
-	wakeWriter  chan struct{}
+	wakeWriter  wait.Signal
 	writerDone  chan struct{}
 
 	mutex   sync.Mutex
@@ -95,7 +96,7 @@ type Store struct {
 	stopped chan struct{}
 	err     error
 
-	young        youngTasks
+	unflushed    unflushedTasks
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
@@ -151,10 +152,10 @@ func openExisting(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config:     config,
-		wakeWriter: make(chan struct{}, 1),
+		wakeWriter: wait.NewSignal(),
 		writerDone: make(chan struct{}),
 		stopped:    make(chan struct{}),
-		young:      youngTasks{mutex: &sync.RWMutex{}},
+		unflushed:  unflushedTasks{mutex: &sync.RWMutex{}},
 	}
 	s.options = s.makeOptions(lock)
 	if _, err := fs.Stat(fs.PathJoin(config.Directory, corruptionMarker)); err == nil {
@@ -252,7 +253,7 @@ func (s *Store) Close() error {
 
 // DiskBytes returns the size of the store's files.
 func (s *Store) DiskBytes() uint64 {
-	if s.acquire() != nil {
+	if s.acquireDatabase() != nil {
 		return 0
 	}
 	defer s.users.Done()
@@ -268,8 +269,8 @@ func (s *Store) stop(cause error) {
 	}
 }
 
-// acquire keeps the database open until users.Done.
-func (s *Store) acquire() error {
+// acquireDatabase keeps the database open until users.Done.
+func (s *Store) acquireDatabase() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.err == nil {

@@ -15,8 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
-	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
@@ -57,7 +57,7 @@ func (f *fixture) close() {
 	f.db = nil
 }
 
-func (f *fixture) loadState() consensus.Position {
+func (f *fixture) loadState() raftlog.Position {
 	f.state = ledger.NewState()
 	return require.Value(f.Load(func(records *ledgerpb.Transaction) { f.state.Load(records) }))
 }
@@ -65,7 +65,7 @@ func (f *fixture) loadState() consensus.Position {
 func (f *fixture) commit(transaction *ledgerpb.Transaction) {
 	transaction.Sequence, transaction.Time = f.state.Sequence()+1, f.now
 	f.Append(Commit{
-		Position: consensus.Position{Index: transaction.Sequence + 1, Term: 1},
+		Position: raftlog.Position{Index: transaction.Sequence + 1, Term: 1},
 		Data:     require.Value(proto.Marshal(&storepb.Batch{Term: 1, Transactions: []*ledgerpb.Transaction{transaction}})),
 		Changes:  []*ledger.Change{f.state.Load(transaction)},
 	})
@@ -390,7 +390,7 @@ func TestDamagedStoreIsSetAside(t *testing.T) {
 				}
 			}
 
-			if position := openFixture(t, config).loadState(); position != (consensus.Position{}) {
+			if position := openFixture(t, config).loadState(); position != (raftlog.Position{}) {
 				t.Errorf("position = %v, expected zero", position)
 			}
 			require.Value(os.Stat(config.Directory + ".damaged"))

@@ -96,7 +96,7 @@ func (s *Store) scanTasks(tables []byte, filter *storepb.TaskFilter, page Page) 
 	})
 }
 
-// scanTaskPage returns one page of the young tasks and those in tables, in order of task id, without those for
+// scanTaskPage returns one page of the unflushed tasks and those in tables, in order of task id, without those for
 // which read returns nil. A task keeps its id when it finishes, so no listing misses or repeats it. A token is an id.
 func (s *Store) scanTaskPage(tables []byte, page Page, read func(id uint64, record []byte) (*ledgerpb.Task, error)) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	if len(page.Token) != 0 && len(page.Token) != numberBytes {
@@ -123,10 +123,10 @@ func (s *Store) scanTaskPage(tables []byte, page Page, read func(id uint64, reco
 }
 
 // mergeRows visits, until visit returns false, the rows of tables in one snapshot and
-// then the young tasks, in order of id, from startID on.
+// then the unflushed tasks, in order of id, from startID on.
 func (s *Store) mergeRows(tables []byte, startID uint64, visit func(id uint64, value []byte) (bool, error)) error {
-	young := s.young.getView()
-	return s.readSnapshot(listTableBounds(tables, young.floor), func(iterators []*pebble.Iterator) error {
+	unflushed := s.unflushed.getView()
+	return s.readSnapshot(listTableBounds(tables, unflushed.floor), func(iterators []*pebble.Iterator) error {
 		for index, iterator := range iterators {
 			iterator.SeekGE(makeNumberKey(tables[index], startID))
 		}
@@ -138,7 +138,7 @@ func (s *Store) mergeRows(tables []byte, startID uint64, visit func(id uint64, v
 				}
 			}
 			if lowest == nil {
-				return young.scanRecords(startID, visit)
+				return unflushed.scanRecords(startID, visit)
 			}
 			if isContinuing, err := visit(parseLastNumber(lowest.Key()), lowest.Value()); !isContinuing || err != nil {
 				return err
@@ -158,7 +158,7 @@ func listTableBounds(tables []byte, lastID uint64) (bounds []*pebble.IterOptions
 
 // readSnapshot passes read an iterator for each of bounds, all on one snapshot. It returns their errors too.
 func (s *Store) readSnapshot(bounds []*pebble.IterOptions, read func([]*pebble.Iterator) error) (err error) {
-	if err := s.acquire(); err != nil {
+	if err := s.acquireDatabase(); err != nil {
 		return err
 	}
 	defer s.users.Done()

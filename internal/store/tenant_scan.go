@@ -19,7 +19,7 @@ type tenantScan struct {
 	store     *Store
 	filter    *storepb.TaskFilter
 	prefilter rowPrefilter
-	young     youngTasks
+	unflushed unflushedTasks
 	tables    []byte
 	// rows has an iterator for each of tables.
 	rows []*pebble.Iterator
@@ -32,7 +32,7 @@ type indexEntry struct {
 	mayMatch bool
 }
 
-// scanTenant returns one page of the tasks of filter.Tenant that are young or in tables. A token is a key of the request index.
+// scanTenant returns one page of the tasks of filter.Tenant that are unflushed or in tables. A token is a key of the request index.
 func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page) (tasks []*ledgerpb.Task, nextToken []byte, err error) {
 	prefix := makeNameKey(tableRequests, filter.Tenant, filter.RequestIdPrefix)
 	// Without its terminator, a name is a prefix of the names that extend it.
@@ -46,9 +46,9 @@ func (s *Store) scanTenant(tables []byte, filter *storepb.TaskFilter, page Page)
 	if err != nil {
 		return nil, nil, err
 	}
-	young := s.young.getView()
-	err = s.readSnapshot(append(listTableBounds(tables, young.floor), &pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}), func(iterators []*pebble.Iterator) (err error) {
-		scan := &tenantScan{s, filter, prefilter, young, tables, iterators[:len(tables)]}
+	unflushed := s.unflushed.getView()
+	err = s.readSnapshot(append(listTableBounds(tables, unflushed.floor), &pebble.IterOptions{LowerBound: prefix, UpperBound: makeUpperBound(prefix)}), func(iterators []*pebble.Iterator) (err error) {
+		scan := &tenantScan{s, filter, prefilter, unflushed, tables, iterators[:len(tables)]}
 		tasks, nextToken, err = scan.readPage(iterators[len(tables)], page)
 		return err
 	})
@@ -70,7 +70,8 @@ func (t *tenantScan) readPage(index *pebble.Iterator, page Page) (tasks []*ledge
 			if isPageFull(page, len(tasks), rowCount, byteCount) {
 				return tasks, entry.key, nil
 			}
-			if rowCount++; !entry.mayMatch {
+			rowCount++
+			if !entry.mayMatch {
 				continue
 			}
 			row, err := t.seekRow(entry.taskID)
@@ -108,8 +109,8 @@ func (t *tenantScan) readChunk(index *pebble.Iterator, entryCount int) ([]*index
 
 // seekRow returns the encoded task, which is valid until the next call, or nil.
 func (t *tenantScan) seekRow(taskID uint64) ([]byte, error) {
-	if taskID > t.young.floor {
-		return t.young.findRecord(taskID), nil
+	if taskID > t.unflushed.floor {
+		return t.unflushed.findRecord(taskID), nil
 	}
 	for position, rows := range t.rows {
 		if key := makeNumberKey(t.tables[position], taskID); rows.SeekGE(key) && bytes.Equal(rows.Key(), key) {

@@ -49,7 +49,7 @@ func (s *Store) DurableIndex() uint64 { return s.durableIndex.Load() }
 
 // WaitUntilAppended returns once the change feed holds the given transaction.
 func (s *Store) WaitUntilAppended(ctx context.Context, sequence uint64) error {
-	return s.waitFor(ctx, &s.appended, sequence)
+	return s.waitForWatermark(ctx, &s.appended, sequence)
 }
 
 // WaitUntilWritten returns once reads reflect the given transaction.
@@ -60,11 +60,11 @@ func (s *Store) WaitUntilWritten(ctx context.Context, sequence uint64) error {
 	if err := s.WaitUntilAppended(ctx, sequence); err != nil {
 		return err
 	}
-	s.requestWrite()
-	return s.waitFor(ctx, &s.written, sequence)
+	s.wakeWriter.Notify()
+	return s.waitForWatermark(ctx, &s.written, sequence)
 }
 
-func (s *Store) waitFor(ctx context.Context, mark *watermark, sequence uint64) error {
+func (s *Store) waitForWatermark(ctx context.Context, mark *watermark, sequence uint64) error {
 	for changed := mark.subscribe(sequence); changed != nil; changed = mark.subscribe(sequence) {
 		select {
 		case <-changed:

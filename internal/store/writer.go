@@ -28,7 +28,7 @@ type writer struct {
 	db                          *pebble.DB
 	feedBytes                   int64
 	rows                        rowBuffer
-	young                       *youngTasks
+	unflushed                   *unflushedTasks
 	feed, liveTasks, shortTasks tableTail
 	prefetchSink                prefetch.Sink
 
@@ -50,8 +50,8 @@ type writer struct {
 	flushDone                  <-chan struct{}
 	flushIndex, flushFeedFloor uint64
 	excisedFeedFloor           uint64
-	// awaitedJob is the compaction that exciseFeed waits for, or 0.
-	awaitedJob int64
+	// awaitedCompactionJob is the compaction that exciseFeed waits for, or 0.
+	awaitedCompactionJob int64
 }
 
 // Append queues a commit for writing, and adds it to the change feed. It does not block.
@@ -69,7 +69,7 @@ func (s *Store) Append(commit Commit) {
 	}
 	s.appended.set(sequence)
 	if isWriteDue {
-		s.requestWrite()
+		s.wakeWriter.Notify()
 	}
 }
 
@@ -88,13 +88,6 @@ func (s *Store) Flush() error {
 		return s.finishFlush()
 	case <-s.stopped:
 		return s.Err()
-	}
-}
-
-func (s *Store) requestWrite() {
-	select {
-	case s.wakeWriter <- struct{}{}:
-	default:
 	}
 }
 
@@ -142,7 +135,10 @@ func (s *Store) writeAndFlush() error {
 
 func (s *Store) startFlush() (err error) {
 	w := s.writer
-	w.flushIndex, w.unflushedBytes, w.unflushedLogBytes, w.lastFlushTime = w.progress.Index, 0, 0, time.Now()
+	w.flushIndex = w.progress.Index
+	w.unflushedBytes = 0
+	w.unflushedLogBytes = 0
+	w.lastFlushTime = time.Now()
 	w.flushFeedFloor = w.progress.FeedFloor
 	w.flushDone, err = s.db.AsyncFlush()
 	return err
@@ -162,7 +158,7 @@ func (s *Store) writePending() error {
 	if err != nil || len(commits) == 0 {
 		return err
 	}
-	if err := s.write(s.writer, commits, s.writer.selectYoungFloor(commits)); err != nil {
+	if err := s.writeCommits(s.writer, commits, s.writer.selectFlushedTaskID(commits)); err != nil {
 		err = fmt.Errorf("write entries up to index=%d: %w", commits[len(commits)-1].Position.Index, err)
 		s.stop(err)
 		return err
@@ -178,7 +174,7 @@ func (s *Store) writePending() error {
 // resetWriter adopts the durable content of the database.
 func (s *Store) resetWriter() error {
 	w := &writer{
-		db: s.db, young: &s.young, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
+		db: s.db, unflushed: &s.unflushed, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
 		feed:       tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
 		liveTasks:  tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
 		shortTasks: tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},
@@ -195,7 +191,7 @@ func (s *Store) resetWriter() error {
 	}
 	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	s.fullTenants.Store(new(w.history.fullTenants))
-	if err := s.recoverYoungTasks(w); err != nil {
+	if err := s.recoverUnflushedTasks(w); err != nil {
 		return err
 	}
 	s.writer = w
@@ -209,28 +205,28 @@ func (s *Store) resetWriter() error {
 	return nil
 }
 
-// selectYoungFloor returns the floor for a write of commits. A task must have
+// selectFlushedTaskID returns the floor for a write of commits. A task must have
 // its row before the feed loses its record, and before it expires.
-func (w *writer) selectYoungFloor(commits []Commit) uint64 {
+func (w *writer) selectFlushedTaskID(commits []Commit) uint64 {
 	now := w.progress.Time
 	for _, commit := range commits {
 		if count := len(commit.Changes); count > 0 {
 			now = commit.Changes[count-1].Transaction.Time
 		}
 	}
-	return w.young.selectFloor(w.getNextFeedFloor(), now-min(maxYoungAge, getRetention(w.policy)))
+	return w.unflushed.selectFloor(w.getNextFeedFloor(), now-min(maxUnflushedTaskAge, getRetention(w.policy)))
 }
 
-// write gives rows to the young tasks up to youngFloor, and then applies commits, in one batch.
-func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
+// writeCommits gives rows to the unflushed tasks up to flushedTaskID, and then applies commits, in one batch.
+func (s *Store) writeCommits(w *writer, commits []Commit, flushedTaskID uint64) error {
 	if err := s.writeSpecs(w, commits); err != nil {
 		return err
 	}
-	w.progress.YoungFloor = youngFloor
-	young, oldRetention := s.young.getView(), getRetention(w.policy)
+	w.progress.FlushedTaskId = flushedTaskID
+	unflushed, oldRetention := s.unflushed.getView(), getRetention(w.policy)
 	var staging sync.WaitGroup
 	staging.Go(func() {
-		young.addRows(youngFloor, &w.liveTasks, &w.shortTasks)
+		unflushed.addRows(flushedTaskID, &w.liveTasks, &w.shortTasks)
 		s.stageTail(&w.liveTasks)
 		s.stageTail(&w.shortTasks)
 	})
@@ -247,7 +243,7 @@ func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
 		return err
 	}
 	w.trimFeed()
-	// A shorter retention applies from the next write on, whose youngFloor allows for it.
+	// A shorter retention applies from the next write on, whose flushedTaskID allows for it.
 	expiryTime := w.progress.Time - max(oldRetention, getRetention(w.policy))
 	if err := w.expiry.deleteExpired(w.db, &w.rows, expiryTime); err != nil {
 		return err
@@ -263,6 +259,6 @@ func (s *Store) write(w *writer, commits []Commit, youngFloor uint64) error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
-	w.young.raiseFloor(youngFloor)
+	w.unflushed.raiseFloor(flushedTaskID)
 	return nil
 }

@@ -237,14 +237,14 @@ type Header struct {
 	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Random, and new at each start of the sending replica.
-	Incarnation uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Standing    uint32 `protobuf:"varint,4,opt,name=standing,proto3" json:"standing,omitempty"`
-	LogLost     bool   `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RecoveryState uint32 `protobuf:"varint,4,opt,name=recovery_state,json=recoveryState,proto3" json:"recovery_state,omitempty"`
+	LogLost       bool   `protobuf:"varint,5,opt,name=log_lost,json=logLost,proto3" json:"log_lost,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Header_Ping
 	//	*Header_Pong
-	//	*Header_Resignation
+	//	*Header_StepDown
 	//	*Header_Suspicion
 	Body          isHeader_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -302,9 +302,9 @@ func (x *Header) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *Header) GetStanding() uint32 {
+func (x *Header) GetRecoveryState() uint32 {
 	if x != nil {
-		return x.Standing
+		return x.RecoveryState
 	}
 	return 0
 }
@@ -341,10 +341,10 @@ func (x *Header) GetPong() *Pong {
 	return nil
 }
 
-func (x *Header) GetResignation() *Resignation {
+func (x *Header) GetStepDown() *StepDown {
 	if x != nil {
-		if x, ok := x.Body.(*Header_Resignation); ok {
-			return x.Resignation
+		if x, ok := x.Body.(*Header_StepDown); ok {
+			return x.StepDown
 		}
 	}
 	return nil
@@ -371,8 +371,8 @@ type Header_Pong struct {
 	Pong *Pong `protobuf:"bytes,7,opt,name=pong,proto3,oneof"`
 }
 
-type Header_Resignation struct {
-	Resignation *Resignation `protobuf:"bytes,8,opt,name=resignation,proto3,oneof"`
+type Header_StepDown struct {
+	StepDown *StepDown `protobuf:"bytes,8,opt,name=step_down,json=stepDown,proto3,oneof"`
 }
 
 type Header_Suspicion struct {
@@ -383,7 +383,7 @@ func (*Header_Ping) isHeader_Body() {}
 
 func (*Header_Pong) isHeader_Body() {}
 
-func (*Header_Resignation) isHeader_Body() {}
+func (*Header_StepDown) isHeader_Body() {}
 
 func (*Header_Suspicion) isHeader_Body() {}
 
@@ -609,28 +609,28 @@ func (x *Pong) GetClockStepNanoseconds() int64 {
 	return 0
 }
 
-// Resignation says that the sender no longer leads the term.
-type Resignation struct {
+// StepDown says that the sender no longer leads the term.
+type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Resignation) Reset() {
-	*x = Resignation{}
+func (x *StepDown) Reset() {
+	*x = StepDown{}
 	mi := &file_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Resignation) String() string {
+func (x *StepDown) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Resignation) ProtoMessage() {}
+func (*StepDown) ProtoMessage() {}
 
-func (x *Resignation) ProtoReflect() protoreflect.Message {
+func (x *StepDown) ProtoReflect() protoreflect.Message {
 	mi := &file_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -642,12 +642,12 @@ func (x *Resignation) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Resignation.ProtoReflect.Descriptor instead.
-func (*Resignation) Descriptor() ([]byte, []int) {
+// Deprecated: Use StepDown.ProtoReflect.Descriptor instead.
+func (*StepDown) Descriptor() ([]byte, []int) {
 	return file_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Resignation) GetTerm() uint64 {
+func (x *StepDown) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
@@ -723,18 +723,18 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12\x19\n" +
-	"\blog_lost\x18\x04 \x01(\bR\alogLost\"\xf7\x02\n" +
+	"\blog_lost\x18\x04 \x01(\bR\alogLost\"\xfa\x02\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bstanding\x18\x04 \x01(\rR\bstanding\x12\x19\n" +
+	"\vincarnation\x18\x03 \x01(\x06R\vincarnation\x12%\n" +
+	"\x0erecovery_state\x18\x04 \x01(\rR\rrecoveryState\x12\x19\n" +
 	"\blog_lost\x18\x05 \x01(\bR\alogLost\x12+\n" +
 	"\x04ping\x18\x06 \x01(\v2\x15.umbra.consensus.PingH\x00R\x04ping\x12+\n" +
-	"\x04pong\x18\a \x01(\v2\x15.umbra.consensus.PongH\x00R\x04pong\x12@\n" +
-	"\vresignation\x18\b \x01(\v2\x1c.umbra.consensus.ResignationH\x00R\vresignation\x12:\n" +
+	"\x04pong\x18\a \x01(\v2\x15.umbra.consensus.PongH\x00R\x04pong\x128\n" +
+	"\tstep_down\x18\b \x01(\v2\x19.umbra.consensus.StepDownH\x00R\bstepDown\x12:\n" +
 	"\tsuspicion\x18\t \x01(\v2\x1a.umbra.consensus.SuspicionH\x00R\tsuspicionB\x06\n" +
 	"\x04body\"\x8a\x01\n" +
 	"\x04Ping\x12\x1a\n" +
@@ -764,8 +764,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\r \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
 	"membership\x12+\n" +
 	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\x124\n" +
-	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\"!\n" +
-	"\vResignation\x12\x12\n" +
+	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\"\x1e\n" +
+	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04termB@Z>github.com/kobalt-orbital/umbra/internal/consensus/consensuspbb\x06proto3"
@@ -784,20 +784,20 @@ func file_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 
 var file_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_consensus_consensuspb_consensus_proto_goTypes = []any{
-	(*Membership)(nil),  // 0: umbra.consensus.Membership
-	(*Base)(nil),        // 1: umbra.consensus.Base
-	(*State)(nil),       // 2: umbra.consensus.State
-	(*Header)(nil),      // 3: umbra.consensus.Header
-	(*Ping)(nil),        // 4: umbra.consensus.Ping
-	(*Pong)(nil),        // 5: umbra.consensus.Pong
-	(*Resignation)(nil), // 6: umbra.consensus.Resignation
-	(*Suspicion)(nil),   // 7: umbra.consensus.Suspicion
+	(*Membership)(nil), // 0: umbra.consensus.Membership
+	(*Base)(nil),       // 1: umbra.consensus.Base
+	(*State)(nil),      // 2: umbra.consensus.State
+	(*Header)(nil),     // 3: umbra.consensus.Header
+	(*Ping)(nil),       // 4: umbra.consensus.Ping
+	(*Pong)(nil),       // 5: umbra.consensus.Pong
+	(*StepDown)(nil),   // 6: umbra.consensus.StepDown
+	(*Suspicion)(nil),  // 7: umbra.consensus.Suspicion
 }
 var file_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0, // 0: umbra.consensus.Base.membership:type_name -> umbra.consensus.Membership
 	4, // 1: umbra.consensus.Header.ping:type_name -> umbra.consensus.Ping
 	5, // 2: umbra.consensus.Header.pong:type_name -> umbra.consensus.Pong
-	6, // 3: umbra.consensus.Header.resignation:type_name -> umbra.consensus.Resignation
+	6, // 3: umbra.consensus.Header.step_down:type_name -> umbra.consensus.StepDown
 	7, // 4: umbra.consensus.Header.suspicion:type_name -> umbra.consensus.Suspicion
 	0, // 5: umbra.consensus.Ping.membership:type_name -> umbra.consensus.Membership
 	0, // 6: umbra.consensus.Pong.membership:type_name -> umbra.consensus.Membership
@@ -816,7 +816,7 @@ func file_consensus_consensuspb_consensus_proto_init() {
 	file_consensus_consensuspb_consensus_proto_msgTypes[3].OneofWrappers = []any{
 		(*Header_Ping)(nil),
 		(*Header_Pong)(nil),
-		(*Header_Resignation)(nil),
+		(*Header_StepDown)(nil),
 		(*Header_Suspicion)(nil),
 	}
 	type x struct{}

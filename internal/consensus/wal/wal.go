@@ -95,7 +95,8 @@ func (l *Log) Append(records []Record) ([]Location, error) {
 
 func (l *Log) writeFrame(frame []byte) error {
 	if end := l.length + int64(len(frame)); end > l.fileLength {
-		for l.fileLength = end; len(frame) < largeFrameBytes && l.fileLength < min(end+zeroFillBytes, l.segmentBytes); {
+		l.fileLength = end
+		for len(frame) < largeFrameBytes && l.fileLength < min(end+zeroFillBytes, l.segmentBytes) {
 			count, err := l.file.WriteAt(zeros[:min(zeroWriteBytes, l.segmentBytes-l.fileLength)], l.fileLength)
 			if err != nil {
 				return err
@@ -115,10 +116,14 @@ func (l *Log) startSegment() error {
 	if err == nil {
 		err = SyncDirectory(l.fs, l.directory)
 	}
-	if l.file = file; err != nil {
+	l.file = file
+	if err != nil {
 		return errors.Join(err, l.Close())
 	}
-	l.header, l.lastSegment, l.length, l.fileLength = header, header.sequence, segmentHeaderBytes, fileLength
+	l.header = header
+	l.lastSegment = header.sequence
+	l.length = segmentHeaderBytes
+	l.fileLength = fileLength
 	return nil
 }
 
@@ -163,7 +168,8 @@ func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
 		if err := SyncDirectory(l.fs, l.directory); err != nil {
 			return err
 		}
-		if l.firstSegment++; isSpare {
+		l.firstSegment++
+		if isSpare {
 			l.sparePaths <- path + spareSuffix
 		}
 	}
@@ -209,7 +215,8 @@ func (l *Log) ReadRecords(locations []Location, visit Visitor) error {
 // Close releases the open segment.
 func (l *Log) Close() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	l.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

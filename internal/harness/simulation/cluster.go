@@ -108,7 +108,7 @@ func (c *cluster) findUnhealthyReplica() string {
 			return fmt.Sprintf("group %d has no ready leader", group.id)
 		}
 		for _, member := range leader.Status().Members {
-			if server := c.findServer(member.Name); !server.process.IsAlive() || server.replicas[group.id].Status().Standing != consensus.StandingActive {
+			if server := c.findServer(member.Name); !server.process.IsAlive() || server.replicas[group.id].Status().RecoveryState != consensus.RecoveryActive {
 				return fmt.Sprintf("%s is not active in group %d", member.Name, group.id)
 			}
 		}

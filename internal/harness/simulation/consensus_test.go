@@ -192,8 +192,8 @@ func TestRolledBackReplicaCannotHideCommittedEntries(t *testing.T) {
 		victim.start()
 		c.runFor(10 * time.Second)
 		c.require(c.findLeader(0) == nil, "a leader was elected without any replica that holds the committed entries")
-		standing := victim.replicas[0].Status().Standing
-		c.require(standing == consensus.StandingProbing, "standing = %v, expected %v", standing, consensus.StandingProbing)
+		recoveryState := victim.replicas[0].Status().RecoveryState
+		c.require(recoveryState == consensus.RecoveryProbing, "recoveryState = %v, expected %v", recoveryState, consensus.RecoveryProbing)
 
 		repair()
 		c.waitUntil(5*time.Second, "the group is healthy", func() bool { return c.findUnhealthyReplica() == "" })
@@ -211,7 +211,7 @@ func TestRecoveredReplicaSurvivesImmediatePowerLoss(t *testing.T) {
 			for _, server := range c.servers {
 				server.start()
 			}
-			c.waitUntil(time.Minute, "the empty replica is active", func() bool { return victim.replicas[0].Status().Standing == consensus.StandingActive })
+			c.waitUntil(time.Minute, "the empty replica is active", func() bool { return victim.replicas[0].Status().RecoveryState == consensus.RecoveryActive })
 			for _, server := range c.servers {
 				server.crash(true)
 			}
@@ -224,7 +224,7 @@ func TestPowerLossJustAfterPromotionElectsLeader(t *testing.T) {
 	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
 		promoted := c.listFollowers(leader)[0]
 		changeMembership := func(change consensus.MembershipChange) (isDone bool) {
-			leader.server.process.Run(func() { isDone, _ = leader.ChangeMembership(change, promoted.name, consensus.Survey{}) })
+			leader.server.process.Run(func() { isDone, _ = leader.ChangeMembership(change, promoted.name, consensus.PingRound{}) })
 			return isDone
 		}
 		c.waitUntil(5*time.Second, "the member is removed", func() bool { return changeMembership(consensus.RemoveMember) })
@@ -266,7 +266,7 @@ func TestLeaderFailureJustAfterRemovalElectsSuccessor(t *testing.T) {
 			c.runFor(time.Second)
 			lastIndex := leader.Status().LastIndex
 			c.waitUntil(5*time.Second, "the leader has proposed the removal", func() bool {
-				leader.server.process.Run(func() { _, _ = leader.ChangeMembership(consensus.RemoveMember, removed.name, consensus.Survey{}) })
+				leader.server.process.Run(func() { _, _ = leader.ChangeMembership(consensus.RemoveMember, removed.name, consensus.PingRound{}) })
 				return leader.Status().LastIndex > lastIndex
 			})
 		}

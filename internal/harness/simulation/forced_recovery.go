@@ -66,8 +66,8 @@ func (w *recoveryWorkload) addMember() {
 		return
 	}
 	leader.server.process.Run(func() {
-		if isMember, _ := leader.ChangeMembership(consensus.AddLearner, name, consensus.Survey{}); isMember {
-			_, _ = leader.ChangeMembership(consensus.PromoteLearner, name, consensus.Survey{})
+		if isMember, _ := leader.ChangeMembership(consensus.AddLearner, name, consensus.PingRound{}); isMember {
+			_, _ = leader.ChangeMembership(consensus.PromoteLearner, name, consensus.PingRound{})
 		}
 	})
 }

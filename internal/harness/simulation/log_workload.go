@@ -134,7 +134,7 @@ func (w *logWorkload) changeMembership(time.Duration) func() {
 			change, name = consensus.PromoteLearner, server.name
 		}
 	}
-	leader.server.process.Run(func() { _, _ = leader.ChangeMembership(change, name, consensus.Survey{}) })
+	leader.server.process.Run(func() { _, _ = leader.ChangeMembership(change, name, consensus.PingRound{}) })
 	return func() {}
 }
 

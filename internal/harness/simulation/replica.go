@@ -65,7 +65,7 @@ type replica struct {
 }
 
 // pendingRead must observe minIndex, which had been delivered somewhere when it began.
-type pendingRead struct{ ticket, minIndex uint64 }
+type pendingRead struct{ readID, minIndex uint64 }
 
 func openReplica(s *server, g *group) (*replica, error) {
 	c, durable := s.cluster, s.storage.images[g.id].position
@@ -168,9 +168,9 @@ func (r *replica) sendSnapshot(to string) {
 // RequestRead notes what the read must observe.
 func (r *replica) RequestRead() uint64 {
 	read := pendingRead{minIndex: r.group.getLastIndex()}
-	read.ticket = r.Node.RequestRead()
+	read.readID = r.Node.RequestRead()
 	r.reads = append(r.reads, read)
-	return read.ticket
+	return read.readID
 }
 
 // Now checks that a ready leader's time is right, whatever its wall clock shows.
@@ -194,7 +194,7 @@ func (r *replica) TakeEvents() []consensus.Event {
 		case consensus.EventLeadership:
 			r.checkLeadership(event)
 		case consensus.EventRead:
-			r.checkRead(event.Ticket)
+			r.checkRead(event.ReadID)
 		case consensus.EventSnapshot:
 			r.server.cluster.counters["snapshots installed"]++
 			r.isAbandoned = false
@@ -241,8 +241,8 @@ func (r *replica) checkLeadership(event consensus.Event) {
 	}
 }
 
-func (r *replica) checkRead(ticket uint64) {
-	for ; len(r.reads) > 0 && r.reads[0].ticket <= ticket; r.reads = r.reads[1:] {
+func (r *replica) checkRead(readID uint64) {
+	for ; len(r.reads) > 0 && r.reads[0].readID <= readID; r.reads = r.reads[1:] {
 		r.server.cluster.counters["reads confirmed"]++
 		if r.appliedIndex < r.reads[0].minIndex {
 			r.server.cluster.Failf("stale read: %s confirmed a read at index %d, expected at least %d", r.name, r.appliedIndex, r.reads[0].minIndex)

@@ -125,7 +125,7 @@ func (s *server) hasUnrepairedDamage() bool {
 	if s.isDamaged && s.process.IsAlive() {
 		s.isDamaged = false
 		for _, replica := range s.replicas {
-			s.isDamaged = s.isDamaged || replica.Status().Standing != consensus.StandingActive
+			s.isDamaged = s.isDamaged || replica.Status().RecoveryState != consensus.RecoveryActive
 		}
 	}
 	return s.isDamaged

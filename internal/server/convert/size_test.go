@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -25,7 +25,7 @@ func TestLargestCutFitsInALogEntry(t *testing.T) {
 		Reservation: reservation, Move: &ledgerpb.Move{Reservation: reservation},
 		Checkpoint: &ledgerpb.Checkpoint{NewOutputs: slices.Repeat([]*umbrav1.Output{output}, ledger.MaxListedOutputs)},
 	})
-	if total := ledger.MaxTasksPerCell * taskBytes; total > consensus.MaxEntryBytes {
-		t.Errorf("%d tasks of %d bytes take %d, expected at most %d", ledger.MaxTasksPerCell, taskBytes, total, consensus.MaxEntryBytes)
+	if total := ledger.MaxTasksPerCell * taskBytes; total > raftlog.MaxEntryBytes {
+		t.Errorf("%d tasks of %d bytes take %d, expected at most %d", ledger.MaxTasksPerCell, taskBytes, total, raftlog.MaxEntryBytes)
 	}
 }

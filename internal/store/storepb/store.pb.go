@@ -103,7 +103,7 @@ type Progress struct {
 	FeedSegmentEnds  []uint64 `protobuf:"varint,7,rep,packed,name=feed_segment_ends,json=feedSegmentEnds,proto3" json:"feed_segment_ends,omitempty"`
 	FeedSegmentBytes int64    `protobuf:"varint,8,opt,name=feed_segment_bytes,json=feedSegmentBytes,proto3" json:"feed_segment_bytes,omitempty"`
 	// A task with a greater id is in the change feed only.
-	YoungFloor    uint64 `protobuf:"varint,9,opt,name=young_floor,json=youngFloor,proto3" json:"young_floor,omitempty"`
+	FlushedTaskId uint64 `protobuf:"varint,9,opt,name=flushed_task_id,json=flushedTaskId,proto3" json:"flushed_task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,9 +194,9 @@ func (x *Progress) GetFeedSegmentBytes() int64 {
 	return 0
 }
 
-func (x *Progress) GetYoungFloor() uint64 {
+func (x *Progress) GetFlushedTaskId() uint64 {
 	if x != nil {
-		return x.YoungFloor
+		return x.FlushedTaskId
 	}
 	return 0
 }
@@ -546,7 +546,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x05Batch\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12=\n" +
-	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xa5\x02\n" +
+	"\ftransactions\x18\x03 \x03(\v2\x19.umbra.ledger.TransactionR\ftransactions\"\xac\x02\n" +
 	"\bProgress\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -556,9 +556,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\n" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
 	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
-	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12\x1f\n" +
-	"\vyoung_floor\x18\t \x01(\x04R\n" +
-	"youngFloor\"\xe8\x02\n" +
+	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
+	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xe8\x02\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +

@@ -40,10 +40,10 @@ func listMutations() []mutation {
 			{"planner/backlog.go", "alarm: computeExpiry(task),", "alarm: Never,"},
 		}},
 		{name: "restart-rule", edits: []edit{
-			{"consensus/node.go", "standing: StandingProbing,", "standing: StandingActive,"},
+			{"consensus/node.go", "state: RecoveryProbing,", "state: RecoveryActive,"},
 		}},
 		{name: "catch-up-before-voting", edits: []edit{
-			{"consensus/recovery.go", "= StandingCatchingUp, highestTerm", "= StandingActive, highestTerm"},
+			{"consensus/recovery.go", "= RecoveryCatchingUp, highestTerm", "= RecoveryActive, highestTerm"},
 		}},
 		{name: "vote-verification", edits: []edit{
 			{"consensus/election.go", "winning = n.findVerifiedQuorum()", ""},

@@ -71,7 +71,7 @@ func TestTasksSurviveAgingAndCrashes(t *testing.T) {
 			if live := f.state.Tasks(); len(live) > 0 && random.IntN(2) == 0 {
 				requestID = live[max(0, len(live)-1-random.IntN(12))].RequestId
 			}
-			f.now += random.Int64N(maxYoungAge / 10)
+			f.now += random.Int64N(maxUnflushedTaskAge / 10)
 			records = append(records, f.putTask("a", requestID, []ledgerpb.Status{pending, succeeded}[random.IntN(2)]))
 			if draw := random.IntN(100); draw == 0 {
 				require.Value(0, f.Flush())
@@ -118,7 +118,7 @@ func TestReadsMissNoTaskThatAgesMeanwhile(t *testing.T) {
 		}
 	})
 	for index := range taskCount {
-		f.now += maxYoungAge / 5
+		f.now += maxUnflushedTaskAge / 5
 		if f.putTask("a", fmt.Sprint(index), pending); index > 0 {
 			f.putTask("a", fmt.Sprint(index-1), succeeded)
 		}
@@ -127,7 +127,7 @@ func TestReadsMissNoTaskThatAgesMeanwhile(t *testing.T) {
 	}
 }
 
-func TestYoungTaskExpiresWithAShortRetention(t *testing.T) {
+func TestUnflushedTaskExpiresWithAShortRetention(t *testing.T) {
 	f := openFixture(t, Config{})
 	f.putTask("a", "x", succeeded)
 	f.waitUntilWritten()

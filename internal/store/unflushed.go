@@ -11,35 +11,35 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// Once the oldest young task is maxYoungAge milliseconds old, or maxYoungBytes
-// of batches have followed it, the tasks of the oldest agingBytes get their rows.
+// Once the oldest unflushed task is maxUnflushedTaskAge milliseconds old, or maxUnflushedTaskBytes
+// of batches have followed it, the tasks of the oldest taskFlushBytes get their rows.
 const (
-	maxYoungAge   = 8000
-	maxYoungBytes = 192 << 20
-	agingBytes    = 32 << 20
+	maxUnflushedTaskAge   = 8000
+	maxUnflushedTaskBytes = 192 << 20
+	taskFlushBytes        = 32 << 20
 )
 
-// youngTasks holds the last record of each task whose id exceeds floor. These
-// tasks have no row in the tables of tasks. Each gets one when it ceases to be
-// young, so a short task is written once, in order of id, and never compacted.
+// unflushedTasks holds the last record of each task whose id exceeds floor. These
+// tasks have no row in the tables of tasks. Each gets one when it is
+// flushed, so a short task is written once, in order of id, and never compacted.
 //
 // Their records are durable in the change feed, from which Open recovers them.
 //
 // A copy of the struct is a view that keeps its tasks, although they may get rows meanwhile.
-type youngTasks struct {
+type unflushedTasks struct {
 	// mutex guards the writer's copy and each segment's records and next.
 	mutex        *sync.RWMutex
 	floor        uint64
-	segments     []*youngSegment
+	segments     []*unflushedSegment
 	byteCount    int
 	prefetchSink prefetch.Sink
 }
 
-// youngSegment holds the tasks that one batch created.
-type youngSegment struct {
+// unflushedSegment holds the tasks that one batch created.
+type unflushedSegment struct {
 	// number increases by 1 from one segment to the next, and may wrap around.
 	number uint32
-	next   *youngSegment
+	next   *unflushedSegment
 	batch  []byte
 	lastID uint64
 	// records has an element for each transaction, since a task's id is the sequence that created it.
@@ -52,16 +52,16 @@ type youngSegment struct {
 // It has no pointer for the garbage collector to follow.
 type recordLocation struct{ segmentNumber, start, end uint32 }
 
-func (s *youngSegment) getFirstID() uint64 { return s.lastID + 1 - uint64(len(s.records)) }
+func (s *unflushedSegment) getFirstID() uint64 { return s.lastID + 1 - uint64(len(s.records)) }
 
-func (y *youngTasks) getView() youngTasks {
+func (y *unflushedTasks) getView() unflushedTasks {
 	y.mutex.RLock()
 	defer y.mutex.RUnlock()
 	return *y
 }
 
 // getSequence returns the sequence of the last transaction that y reflects.
-func (y *youngTasks) getSequence() uint64 {
+func (y *unflushedTasks) getSequence() uint64 {
 	y.mutex.RLock()
 	defer y.mutex.RUnlock()
 	if len(y.segments) == 0 {
@@ -71,12 +71,12 @@ func (y *youngTasks) getSequence() uint64 {
 }
 
 // findSegment returns the index of the first segment whose lastID is at least id.
-func (y *youngTasks) findSegment(id uint64) int {
+func (y *unflushedTasks) findSegment(id uint64) int {
 	return sort.Search(len(y.segments), func(index int) bool { return y.segments[index].lastID >= id })
 }
 
 // locateRecord returns the element for id, or nil if no segment has one.
-func (y *youngTasks) locateRecord(id uint64) *recordLocation {
+func (y *unflushedTasks) locateRecord(id uint64) *recordLocation {
 	index := y.findSegment(id)
 	if index == len(y.segments) || id < y.segments[index].getFirstID() {
 		return nil
@@ -85,7 +85,7 @@ func (y *youngTasks) locateRecord(id uint64) *recordLocation {
 }
 
 // getRecord returns the encoded task at location, or nil.
-func (y *youngTasks) getRecord(location recordLocation) []byte {
+func (y *unflushedTasks) getRecord(location recordLocation) []byte {
 	if location.end == 0 {
 		return nil
 	}
@@ -98,7 +98,7 @@ func (y *youngTasks) getRecord(location recordLocation) []byte {
 }
 
 // findRecord returns the encoded task with the given id, or nil.
-func (y *youngTasks) findRecord(id uint64) []byte {
+func (y *unflushedTasks) findRecord(id uint64) []byte {
 	y.mutex.RLock()
 	defer y.mutex.RUnlock()
 	if location := y.locateRecord(id); location != nil {
@@ -108,7 +108,7 @@ func (y *youngTasks) findRecord(id uint64) []byte {
 }
 
 // scanRecords visits, until visit returns false, the tasks of a view from startID on.
-func (y *youngTasks) scanRecords(startID uint64, visit func(id uint64, record []byte) (bool, error)) error {
+func (y *unflushedTasks) scanRecords(startID uint64, visit func(id uint64, record []byte) (bool, error)) error {
 	for _, segment := range y.segments[y.findSegment(startID):] {
 		for id := max(startID, segment.getFirstID()); id <= segment.lastID; id++ {
 			y.mutex.RLock()
@@ -127,12 +127,12 @@ func (y *youngTasks) scanRecords(startID uint64, visit func(id uint64, record []
 
 // addBatch applies an encoded storepb.Batch that ends with lastSequence, and keeps
 // references to it. It leaves the records up to floor as they are, since addRows may be reading them.
-func (y *youngTasks) addBatch(batch []byte, lastSequence, floor uint64, startTime int64) {
+func (y *unflushedTasks) addBatch(batch []byte, lastSequence, floor uint64, startTime int64) {
 	transactionCount := 0
 	for scanner := (ledger.FieldScanner{Data: batch, Number: batchTransactionsField}); scanner.ScanNext() != nil; {
 		transactionCount++
 	}
-	segment := &youngSegment{batch: batch, lastID: lastSequence, records: make([]recordLocation, transactionCount), time: startTime}
+	segment := &unflushedSegment{batch: batch, lastID: lastSequence, records: make([]recordLocation, transactionCount), time: startTime}
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
 	if len(y.segments) > 0 {
@@ -156,20 +156,20 @@ func (y *youngTasks) addBatch(batch []byte, lastSequence, floor uint64, startTim
 }
 
 // selectFloor returns the next floor. It is at least minFloor, and covers every task that was created by limitTime.
-func (y *youngTasks) selectFloor(minFloor uint64, limitTime int64) uint64 {
-	floor, agedBytes := y.floor, 0
+func (y *unflushedTasks) selectFloor(minFloor uint64, limitTime int64) uint64 {
+	floor, selectedBytes := y.floor, 0
 	for _, segment := range y.segments {
-		isDue := segment.time <= limitTime || floor < minFloor || y.byteCount-agedBytes > maxYoungBytes
-		if !isDue && (agedBytes == 0 || agedBytes >= agingBytes) {
+		isDue := segment.time <= limitTime || floor < minFloor || y.byteCount-selectedBytes > maxUnflushedTaskBytes
+		if !isDue && (selectedBytes == 0 || selectedBytes >= taskFlushBytes) {
 			break
 		}
-		floor, agedBytes = segment.lastID, agedBytes+len(segment.batch)
+		floor, selectedBytes = segment.lastID, selectedBytes+len(segment.batch)
 	}
 	return floor
 }
 
 // addRows adds each task with an id of at most floor to one of the tails.
-func (y *youngTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail) {
+func (y *unflushedTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail) {
 	for _, segment := range y.segments[:y.findSegment(floor+1)] {
 		// A task's last record is anywhere in the later batches.
 		for _, location := range segment.records {
@@ -190,7 +190,7 @@ func (y *youngTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail) {
 }
 
 // raiseFloor forgets the tasks with an id of at most floor.
-func (y *youngTasks) raiseFloor(floor uint64) {
+func (y *unflushedTasks) raiseFloor(floor uint64) {
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
 	count := y.findSegment(floor + 1)
@@ -201,38 +201,40 @@ func (y *youngTasks) raiseFloor(floor uint64) {
 		y.byteCount -= len(segment.batch)
 	}
 	// Views share the array, so its elements cannot be cleared.
-	y.floor, y.segments = floor, append(make([]*youngSegment, 0, len(y.segments)+count), y.segments[count:]...)
+	y.floor, y.segments = floor, append(make([]*unflushedSegment, 0, len(y.segments)+count), y.segments[count:]...)
 }
 
-func (y *youngTasks) reset(floor uint64) {
+func (y *unflushedTasks) reset(floor uint64) {
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
-	y.floor, y.segments, y.byteCount = floor, nil, 0
+	y.floor = floor
+	y.segments = nil
+	y.byteCount = 0
 }
 
-// recoverYoungTasks gives a row to each task that the database has only in its change feed.
-func (s *Store) recoverYoungTasks(w *writer) error {
-	if w.progress.YoungFloor < w.progress.FeedFloor {
-		return fmt.Errorf("%w: young_floor=%d precedes feed_floor=%d", ErrCorrupt, w.progress.YoungFloor, w.progress.FeedFloor)
+// recoverUnflushedTasks gives a row to each task that the database has only in its change feed.
+func (s *Store) recoverUnflushedTasks(w *writer) error {
+	if w.progress.FlushedTaskId < w.progress.FeedFloor {
+		return fmt.Errorf("%w: flushed_task_id=%d precedes feed_floor=%d", ErrCorrupt, w.progress.FlushedTaskId, w.progress.FeedFloor)
 	}
 	if err := s.discardTails(w.progress); err != nil {
 		return err
 	}
-	s.young.reset(w.progress.YoungFloor)
-	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, w.progress.YoungFloor+1), func(key, batch []byte) (bool, error) {
-		s.young.addBatch(bytes.Clone(batch), parseLastNumber(key), w.progress.YoungFloor, w.progress.Time)
+	s.unflushed.reset(w.progress.FlushedTaskId)
+	err := s.scanRows(makeNumberKey(tableFeed), makeNumberKey(tableFeed, w.progress.FlushedTaskId+1), func(key, batch []byte) (bool, error) {
+		s.unflushed.addBatch(bytes.Clone(batch), parseLastNumber(key), w.progress.FlushedTaskId, w.progress.Time)
 		return true, nil
 	})
 	if err != nil {
 		return err
 	}
-	return s.writeYoungTasks(w)
+	return s.flushTasks(w)
 }
 
-// writeYoungTasks gives every young task its row.
-func (s *Store) writeYoungTasks(w *writer) error {
-	if w.progress.YoungFloor == w.progress.Sequence {
+// flushTasks gives every unflushed task its row.
+func (s *Store) flushTasks(w *writer) error {
+	if w.progress.FlushedTaskId == w.progress.Sequence {
 		return nil
 	}
-	return s.write(w, nil, w.progress.Sequence)
+	return s.writeCommits(w, nil, w.progress.Sequence)
 }
