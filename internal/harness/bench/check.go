@@ -13,36 +13,24 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-const (
-	// settleTime lets the last jobs end before the history does.
-	settleTime = 3 * time.Second
-	// catchUpTimeout bounds the wait for the watch to reach the final listing.
-	catchUpTimeout = time.Minute
-)
+// settleTime lets the last jobs end before the history does.
+const settleTime = 3 * time.Second
 
 // check records the whole history of a random sample of the requests, and every
 // cell's limits and excesses, for the promise checker. The sample is submitted
 // under one tenant, so that one watch follows it. Recording every task would
 // cost more than deciding it.
 type check struct {
-	history.Converter
-	tenant   string
-	operator *client.Client
-	path     string
+	recording.Recorder
+	path string
 
 	stop      context.CancelFunc
 	followers sync.WaitGroup
-
-	mutex sync.Mutex
-	// writer is nil once the history is closed.
-	writer           *history.Writer
-	end              history.End
-	watchedSequences []uint64
 }
 
 // CheckReport is the verdict on the sample, and what became of its tasks.
@@ -58,9 +46,10 @@ type CheckReport struct {
 }
 
 func startCheck(ctx context.Context, r *run) (*check, error) {
-	c := &check{tenant: fmt.Sprintf("sample-%x", rand.Uint32()), operator: r.operator, path: filepath.Join(r.Directory, "history.jsonl.gz")}
+	c := &check{path: filepath.Join(r.Directory, "history.jsonl.gz")}
+	c.Tenant, c.Operator = fmt.Sprintf("sample-%x", rand.Uint32()), r.operator
 	c.StartTime = time.Now()
-	present, err := c.readPosition(ctx)
+	present, err := c.ReadPosition(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,125 +62,58 @@ func startCheck(ctx context.Context, r *run) (*check, error) {
 	for shard := range header.Shards {
 		header.Shards[shard] = r.cluster.Config.Endpoints
 	}
-	if c.writer, err = history.Create(c.path, header); err != nil {
+	if c.Writer, err = history.Create(c.path, header); err != nil {
 		return nil, err
 	}
 	for _, cell := range cells {
-		c.writeRecord(history.Record{Commit: c.ConvertCommit(&umbrav1.Commit{Shard: cell.Shard, Cells: []*umbrav1.Cell{cell}}, 0)})
+		c.WriteRecord(history.Record{Commit: c.ConvertCommit(&umbrav1.Commit{Shard: cell.Shard, Cells: []*umbrav1.Cell{cell}}, 0)})
+	}
+	simulator, err := recording.DialSimulator(r.cluster.Config)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	ctx, c.stop = context.WithCancel(ctx)
-	c.follow(ctx, "watch", func() error { return c.watchLedger(ctx, present.Cursor) })
-	c.follow(ctx, "observe the simulator", func() error { return c.observeSimulator(ctx, r.cluster.Config) })
+	c.followers.Go(func() { c.watchLedger(ctx, present.Cursor) })
+	c.followers.Go(func() {
+		defer simulator.Connection.Close()
+		c.RecordObservations(ctx, simulator)
+	})
 	return c, nil
 }
 
-func (c *check) getTime() time.Duration { return time.Since(c.StartTime) }
-
-func (c *check) writeRecord(record history.Record) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.writer != nil {
-		c.writer.Write(record)
-	}
-}
-
-// addError marks the history as incomplete, which fails the check.
-func (c *check) addError(action string, err error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.end.Errors = append(c.end.Errors, fmt.Sprintf("%s: %v", action, err))
-}
-
-func (c *check) follow(ctx context.Context, action string, record func() error) {
-	c.followers.Go(func() {
-		if err := record(); ctx.Err() == nil {
-			c.addError(action, err)
+func (c *check) watchLedger(ctx context.Context, cursor string) {
+	for response, err := range c.Operator.Watch(ctx, c.NewWatchRequest(cursor)) {
+		if ctx.Err() != nil {
+			return
 		}
-	})
-}
-
-func (c *check) readPosition(ctx context.Context) (response *umbrav1.WatchTasksResponse, err error) {
-	for response, err = range c.operator.Watch(ctx, &umbrav1.WatchTasksRequest{Filter: &umbrav1.TaskFilter{Tenant: c.tenant}}) {
-		break
-	}
-	return response, err
-}
-
-func (c *check) watchLedger(ctx context.Context, cursor string) error {
-	request := &umbrav1.WatchTasksRequest{Filter: &umbrav1.TaskFilter{Tenant: c.tenant}, Cursor: cursor, IncludeCells: true}
-	for response, err := range c.operator.Watch(ctx, request) {
-		if err != nil {
-			return err
+		c.AddError(err)
+		received := c.GetTime()
+		for _, commit := range response.GetCommits() {
+			c.WriteRecord(history.Record{Commit: c.ConvertCommit(commit, received)})
 		}
-		received := c.getTime()
-		for _, commit := range response.Commits {
-			c.writeRecord(history.Record{Commit: c.ConvertCommit(commit, received)})
-		}
-		c.mutex.Lock()
-		c.watchedSequences = response.Sequences
-		c.mutex.Unlock()
+		c.CoverSequences(response.GetSequences())
 	}
-	return nil
-}
-
-func (c *check) observeSimulator(ctx context.Context, config *client.Config) error {
-	if config.SimulatorEndpoint == "" {
-		return errors.New("the configuration has no simulator_endpoint")
-	}
-	simulatorConfig := *config
-	simulatorConfig.Endpoints = []string{config.SimulatorEndpoint}
-	simulator, err := client.New(&simulatorConfig, client.Options{})
-	if err != nil {
-		return err
-	}
-	defer simulator.Close()
-	stream, err := umbrav1.NewSimulatorServiceClient(simulator.Connection(0)).Observe(ctx,
-		&umbrav1.ObserveRequest{JobEventTenant: c.tenant, OnlyExcesses: true}, client.NewTokenOption(config.SelectToken("")))
-	for err == nil {
-		var response *umbrav1.ObserveResponse
-		if response, err = stream.Recv(); err == nil {
-			c.writeRecord(c.ConvertObservation(response))
-		}
-	}
-	return err
 }
 
 // beginCall adds a request to the sample.
-func (c *check) beginCall(submitted submission) { submitted.message.Tenant = c.tenant }
+func (c *check) beginCall(submitted submission) { submitted.message.Tenant = c.Tenant }
 
 func (c *check) endCall(submitted submission, task *umbrav1.Task, err error) {
 	scheduled := submitted.Scheduled.Sub(c.StartTime)
-	call := &history.Call{
-		TaskKey: history.TaskKey{Tenant: c.tenant, RequestID: submitted.RequestID}, Method: history.MethodSubmit,
-		Scheduled: scheduled, Invoked: scheduled, Returned: c.getTime(), Code: history.CodeOK, Request: c.ConvertRequest(submitted.message.Spec),
-	}
-	if err != nil {
-		call.Code, call.Message = history.CodeUnanswered, err.Error()
-	} else {
-		call.Reply = new(c.ConvertStatus(task))
-	}
-	c.writeRecord(history.Record{Call: call})
+	c.EndCall(&history.Call{
+		TaskKey: history.TaskKey{Tenant: c.Tenant, RequestID: submitted.RequestID}, Method: history.MethodSubmit,
+		Scheduled: scheduled, Invoked: scheduled, Request: c.ConvertRequest(submitted.message.Spec),
+	}, task, err)
 }
 
 // finish ends the history with a listing of the sample, and checks it.
 func (c *check) finish(ctx context.Context) (*CheckReport, error) {
 	wait.Sleep(ctx, settleTime)
-	endTime := c.getTime()
-	if err := c.recordFinalState(ctx); err != nil {
-		c.addError("read the final state", err)
-	}
-	// Meter samples and job events travel apart from the commits.
-	wait.Sleep(ctx, endTime+time.Second-c.getTime())
-	if err := c.writer.WaitForEvidence(ctx, endTime); err != nil {
-		c.addError("wait for evidence", err)
-	}
+	c.End.Time = c.GetTime()
+	c.RecordFinalState(ctx)
 	c.stop()
 	c.followers.Wait()
-	c.mutex.Lock()
-	writer := c.writer
-	c.writer, c.end.Time = nil, endTime
-	c.mutex.Unlock()
-	if err := errors.Join(writer.Close(c.end), ctx.Err()); err != nil {
+	if err := errors.Join(c.Close(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	report := &CheckReport{}
@@ -204,37 +126,6 @@ func (c *check) finish(ctx context.Context) (*CheckReport, error) {
 		report.CompletionDelayP99 = float64(delays[len(delays)*99/100].Microseconds()) / 1000
 	}
 	return report, nil
-}
-
-func (c *check) recordFinalState(ctx context.Context) error {
-	invoked := c.getTime()
-	for task, err := range c.operator.ListTasks(ctx, &umbrav1.TaskFilter{Tenant: c.tenant}) {
-		if err != nil {
-			return err
-		}
-		c.writeRecord(history.Record{Call: &history.Call{
-			TaskKey: history.TaskKey{Tenant: task.Tenant, RequestID: task.RequestId}, Method: history.MethodFinalRead,
-			Scheduled: invoked, Invoked: invoked, Returned: c.getTime(), Code: history.CodeOK, Reply: new(c.ConvertStatus(task)),
-		}})
-	}
-	present, err := c.readPosition(ctx)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	for !c.hasWatched(present.Sequences) {
-		if !wait.Sleep(ctx, 10*time.Millisecond) {
-			return fmt.Errorf("the watch did not reach the sequences %v", present.Sequences)
-		}
-	}
-	return nil
-}
-
-func (c *check) hasWatched(sequences []uint64) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.EqualFunc(c.watchedSequences, sequences, func(watched, expected uint64) bool { return watched >= expected })
 }
 
 // ObserveRun implements history.Observer.

@@ -180,7 +180,7 @@ func (r *run) makeAnswer(submitted submission, task *umbrav1.Task, err error) lo
 	if err == nil && (task.GetTenant() != message.Tenant || task.RequestId != message.RequestId || task.Decision.GetReason().GetCode() == 0) {
 		err = fmt.Errorf("the answer to request_id=%q is for another task, or has no reasoned decision: %v", message.RequestId, task)
 	}
-	if r.check != nil && message.Tenant == r.check.tenant {
+	if r.check != nil && message.Tenant == r.check.Tenant {
 		r.check.endCall(submitted, task, err)
 	}
 	if err != nil {

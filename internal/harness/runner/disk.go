@@ -54,7 +54,7 @@ func getCopyPath(process *devcluster.Process, rollback *activeFault) string {
 
 // copyDisk takes the copy to which a rollback returns. It pauses the process meanwhile, so the copy is one that a crash could leave.
 func (s *faultSet) copyDisk(ctx context.Context, process *devcluster.Process, rollback *activeFault) error {
-	pause := history.Fault{Action: scenario.ActionPause, Interval: history.Interval{Start: s.getTime()}, IsDown: true}
+	pause := history.Fault{Action: scenario.ActionPause, Interval: history.Interval{Start: s.GetTime()}, IsDown: true}
 	process.SendSignal(syscall.SIGSTOP)
 	copyErr := os.CopyFS(getCopyPath(process, rollback), os.DirFS(process.DataDirectory))
 	defer s.recordFault(pause, process)

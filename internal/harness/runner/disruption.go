@@ -75,7 +75,7 @@ func (r *run) playDisruptions(ctx context.Context) {
 					earlier()
 				}
 			}
-			start := r.getTime()
+			start := r.GetTime()
 			r.injectHealth(ctx, event.Cell, true)
 			group.Go(func() { r.playDegradation(ctx, degradedCtx, event, start) })
 		case *scenario.Recover:
@@ -90,7 +90,7 @@ func (r *run) playDisruptions(ctx context.Context) {
 func (r *run) injectHealth(ctx context.Context, cell string, isDegraded bool) {
 	r.printNote("%s reports that it is %s", cell, map[bool]string{true: "failing", false: "healthy"}[isDegraded])
 	if _, err := r.simulator.InjectHealth(ctx, &umbrav1.InjectHealthRequest{Cell: cell, Degraded: isDegraded}); err != nil && ctx.Err() == nil {
-		r.addError(fmt.Errorf("inject the health of %s: %w", cell, err))
+		r.AddError(fmt.Errorf("inject the health of %s: %w", cell, err))
 	}
 }
 
@@ -101,8 +101,8 @@ func (r *run) playDegradation(ctx, degradedCtx context.Context, event *scenario.
 		destruction = r.faults.begin(ctx, &scenario.Fault{Action: scenario.ActionWipe}, r.resolveTarget(event.Cell, "", fault.Move{}))
 	}
 	<-degradedCtx.Done()
-	r.writeRecord(history.Record{Fault: &history.Fault{
-		Action: history.ActionDegrade, Nodes: []string{event.Cell}, Interval: history.Interval{Start: start, End: r.getTime()}}})
+	r.WriteRecord(history.Record{Fault: &history.Fault{
+		Action: history.ActionDegrade, Nodes: []string{event.Cell}, Interval: history.Interval{Start: start, End: r.GetTime()}}})
 	if destruction != nil && ctx.Err() == nil {
 		r.faults.end(ctx, destruction)
 	}
@@ -124,7 +124,7 @@ func (r *run) findLeader(ctx context.Context) string {
 				return status.Shards[0].Leader
 			}
 		}
-		r.sleepUntil(ctx, r.getTime()+5*time.Millisecond)
+		r.sleepUntil(ctx, r.GetTime()+5*time.Millisecond)
 	}
 	return ""
 }
@@ -196,7 +196,7 @@ func (r *run) injectAtStep(ctx context.Context, event *scenario.Fault) {
 		r.printNote("a move from %s to %s reached the step %s", move.SourceCell, move.TargetCell, event.AtStep)
 		active = r.faults.begin(ctx, event, r.resolveTarget(event.Target, leader, move))
 	case <-ctx.Done():
-		r.addError(errors.New("no move reached the step " + event.AtStep + ", so its fault was never injected"))
+		r.AddError(errors.New("no move reached the step " + event.AtStep + ", so its fault was never injected"))
 	}
 	for _, breakpoint := range breakpoints {
 		breakpoint.Release()

@@ -58,7 +58,7 @@ func (r *run) recordExternalFault(external externalFault) error {
 		return fmt.Errorf("action is %q and start is %v, expected kill, wipe, pause or isolate, and a time", external.Action, external.Start)
 	}
 	record := &history.Fault{Action: external.Action, IsDown: true, IsRestart: isRestart,
-		Interval: history.Interval{Start: external.Start.Sub(r.StartTime), End: r.getTime()}}
+		Interval: history.Interval{Start: external.Start.Sub(r.StartTime), End: r.GetTime()}}
 	if !external.End.IsZero() {
 		record.End = external.End.Sub(r.StartTime)
 	}
@@ -72,6 +72,6 @@ func (r *run) recordExternalFault(external externalFault) error {
 		}
 		record.Nodes = append(record.Nodes, nodes...)
 	}
-	r.writeRecord(history.Record{Fault: record})
+	r.WriteRecord(history.Record{Fault: record})
 	return nil
 }

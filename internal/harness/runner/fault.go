@@ -80,10 +80,10 @@ func (s *faultSet) isDown(processName string) bool {
 // begin injects a fault. It returns nil if there is no process to inject it into.
 func (s *faultSet) begin(ctx context.Context, event *scenario.Fault, processes []*devcluster.Process) *activeFault {
 	if len(processes) == 0 {
-		s.addError(fmt.Errorf("the fault %s at %g s has no process for its target %s", event.Action, event.At, event.Target))
+		s.AddError(fmt.Errorf("the fault %s at %g s has no process for its target %s", event.Action, event.At, event.Target))
 		return nil
 	}
-	active := &activeFault{event, processes, s.getTime()}
+	active := &activeFault{event, processes, s.GetTime()}
 	s.mutex.Lock()
 	s.active = append(s.active, active)
 	s.mutex.Unlock()
@@ -139,7 +139,7 @@ func (s *faultSet) end(ctx context.Context, active *activeFault) {
 	s.removeFault(active)
 	record := history.Fault{Action: active.Action, Interval: history.Interval{Start: active.start}, IsDown: active.isDown(), IsRestart: active.keepsProcessDead()}
 	if active.Action == scenario.ActionRollback {
-		record.Start, record.IsDown, record.IsRestart = s.getTime(), true, true
+		record.Start, record.IsDown, record.IsRestart = s.GetTime(), true, true
 	}
 	s.changeProcesses(active, func(process *devcluster.Process) error {
 		if active.Action == scenario.ActionRollback {
@@ -167,7 +167,7 @@ func (s *faultSet) requireCorruptedWrites(ctx context.Context, active *activeFau
 		writeCount += counters.CorruptedWrites
 	}
 	if s.printNote("%s has sent %d corrupt batches of chunks", active.Target, writeCount); writeCount == 0 {
-		s.addError(fmt.Errorf("%s sent no chunk during the fault %s, so none was corrupted", active.Target, active.Action))
+		s.AddError(fmt.Errorf("%s sent no chunk during the fault %s, so none was corrupted", active.Target, active.Action))
 	}
 }
 
@@ -198,8 +198,8 @@ func (s *faultSet) recordFault(record history.Fault, processes ...*devcluster.Pr
 			record.Nodes = append(record.Nodes, process.Name)
 		}
 	}
-	record.End = s.getTime()
-	s.writeRecord(history.Record{Fault: &record})
+	record.End = s.GetTime()
+	s.WriteRecord(history.Record{Fault: &record})
 }
 
 // changeProcesses applies change to all the fault's processes at once.
@@ -211,7 +211,7 @@ func (s *faultSet) changeProcesses(active *activeFault, change func(*devcluster.
 			lock.(*sync.Mutex).Lock()
 			defer lock.(*sync.Mutex).Unlock()
 			if err := change(process); err != nil {
-				s.addError(fmt.Errorf("%s of %s: %w", active.Action, process.Name, err))
+				s.AddError(fmt.Errorf("%s of %s: %w", active.Action, process.Name, err))
 			}
 		})
 	}
@@ -287,12 +287,10 @@ func (s *faultSet) handleExit(process *devcluster.Process, err error) {
 	if slices.ContainsFunc(s.listFaults(process.Name), func(active *activeFault) bool { return active.Action == scenario.ActionFullDisk }) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.exitTimes[process] = s.getTime()
+		s.exitTimes[process] = s.GetTime()
 		return
 	}
-	s.endMutex.Lock()
-	defer s.endMutex.Unlock()
-	s.run.end.Crashes = append(s.run.end.Crashes, errors.Join(err, errors.New(process.ReadLogTail())).Error())
+	s.AddCrash(errors.Join(err, errors.New(process.ReadLogTail())))
 }
 
 // recordExit reports whether the process stopped over a full disk, and records that as a restart.

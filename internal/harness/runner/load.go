@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -48,11 +46,11 @@ func newLoad(r *run) *load {
 // sendEvents returns at the scenario's end. Calls still in flight then last until ctx ends.
 func (l *load) sendEvents(ctx context.Context) error {
 	// Without a deadline of its own, a call would give up after the client's retry timeout.
-	callCtx, cancel := context.WithDeadline(ctx, l.StartTime.Add(l.end.Time+time.Hour))
+	callCtx, cancel := context.WithDeadline(ctx, l.StartTime.Add(l.End.Time+time.Hour))
 	context.AfterFunc(ctx, cancel)
 	return l.visitEvents(func(event scenario.Event) bool {
 		if _, isEnd := event.(*scenario.End); isEnd && l.EndsWhenIdle {
-			l.end.Time = l.waitUntilIdle(ctx, event.GetTime())
+			l.End.Time = l.waitUntilIdle(ctx, event.GetTime())
 			return false
 		}
 		if !l.sleepUntil(ctx, event.GetTime()) {
@@ -76,15 +74,15 @@ func (l *load) sendEvents(ctx context.Context) error {
 func (l *load) waitUntilIdle(ctx context.Context, latest time.Duration) time.Duration {
 	ctx, cancel := context.WithDeadline(ctx, l.StartTime.Add(latest))
 	defer cancel()
-	for l.sleepUntil(ctx, l.getTime()+idlePollInterval) {
+	for l.sleepUntil(ctx, l.GetTime()+idlePollInterval) {
 		isIdle := l.openCallCount.Load() == 0
-		for task, err := range l.operator.ListTasks(ctx, nil) {
+		for task, err := range l.Operator.ListTasks(ctx, nil) {
 			if isIdle = isIdle && err == nil && new(l.ConvertStatus(task)).IsFinished(); !isIdle {
 				break
 			}
 		}
 		if isIdle {
-			return l.getTime()
+			return l.GetTime()
 		}
 	}
 	return latest
@@ -126,15 +124,15 @@ func (l *load) sendSubmit(ctx context.Context, event *scenario.Submit) {
 		if isRepeated && request != first {
 			l.waitForFirstAnswer(event.TaskKey)
 		}
-		call := l.beginCall(history.MethodSubmit, event.TaskKey, event.GetTime())
+		call := l.BeginCall(history.MethodSubmit, history.TaskKey(event.TaskKey), event.GetTime())
 		if !isRepeated {
 			l.recent.add(message)
 			defer close(answered)
 			defer l.unanswered.Delete(event.TaskKey)
 		}
-		response, err := l.operator.Tasks.SubmitTask(ctx, message, l.selectToken(event.Tenant))
+		response, err := l.Operator.Tasks.SubmitTask(ctx, message, l.selectToken(event.Tenant))
 		call.Request = l.ConvertRequest(spec)
-		l.endCall(call, response.GetTask(), err)
+		l.EndCall(call, response.GetTask(), err)
 	})
 }
 
@@ -167,10 +165,10 @@ func (l *load) waitForFirstAnswer(key scenario.TaskKey) {
 func (l *load) sendCancel(ctx context.Context, event *scenario.Cancel) {
 	l.startCall(func() {
 		l.waitForFirstAnswer(event.TaskKey)
-		call := l.beginCall(history.MethodCancel, event.TaskKey, event.GetTime())
-		response, err := l.operator.Tasks.CancelTask(ctx,
+		call := l.BeginCall(history.MethodCancel, history.TaskKey(event.TaskKey), event.GetTime())
+		response, err := l.Operator.Tasks.CancelTask(ctx,
 			&umbrav1.CancelTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID}, l.selectToken(event.Tenant))
-		l.endCall(call, response.GetTask(), err)
+		l.EndCall(call, response.GetTask(), err)
 	})
 }
 
@@ -181,35 +179,18 @@ func (l *load) sendApproval(ctx context.Context, event *scenario.Approve) {
 	}
 	l.startCall(func() {
 		l.waitForFirstAnswer(event.TaskKey)
-		call := l.beginCall(method, event.TaskKey, event.GetTime())
-		response, err := l.operator.Tasks.ApproveTask(ctx,
+		call := l.BeginCall(method, history.TaskKey(event.TaskKey), event.GetTime())
+		response, err := l.Operator.Tasks.ApproveTask(ctx,
 			&umbrav1.ApproveTaskRequest{Tenant: event.Tenant, RequestId: event.RequestID, Approved: event.Approved})
-		l.endCall(call, response.GetTask(), err)
+		l.EndCall(call, response.GetTask(), err)
 	})
 }
 
 func (l *load) setQuota(ctx context.Context, event *scenario.Quota) {
-	if _, err := l.operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: event.Tenant, Quota: &umbrav1.Quota{
+	if _, err := l.Operator.Tenants.SetQuota(ctx, &umbrav1.SetQuotaRequest{Tenant: event.Tenant, Quota: &umbrav1.Quota{
 		RunningPowerWatts: event.MaxRunningWatts, ReservedEnergyWattHours: event.MaxReservedWattSeconds / 3600,
 		CriticalPowerWatts: event.MaxCriticalWatts, Weight: int64(event.Weight),
 	}}); err != nil {
-		l.addError(fmt.Errorf("set the quota of %q at %g s: %w", event.Tenant, event.At, err))
+		l.AddError(fmt.Errorf("set the quota of %q at %g s: %w", event.Tenant, event.At, err))
 	}
-}
-
-func (r *run) beginCall(method history.Method, key scenario.TaskKey, scheduled time.Duration) *history.Call {
-	return &history.Call{TaskKey: history.TaskKey(key), Method: method, Scheduled: scheduled, Invoked: r.getTime()}
-}
-
-// endCall records the call with its result. task may be nil.
-func (r *run) endCall(call *history.Call, task *umbrav1.Task, err error) {
-	code := status.Code(err)
-	call.Returned, call.Code, call.Message = r.getTime(), code.String(), status.Convert(err).Message()
-	if client.IsRetryable(err) || code == codes.Canceled || code == codes.DeadlineExceeded {
-		call.Code = history.CodeUnanswered
-	}
-	if task != nil {
-		call.Reply = new(r.ConvertStatus(task))
-	}
-	r.writeRecord(history.Record{Call: call})
 }

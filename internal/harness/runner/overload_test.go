@@ -21,6 +21,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
@@ -150,7 +151,7 @@ func measureLatency(t *testing.T, cluster *clustertest.Cluster) time.Duration {
 }
 
 // measureCut halves the power of a platform, and returns the time until the ledger has shed its jobs down to that.
-func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *simulatorClient, platform string) time.Duration {
+func measureCut(t *testing.T, cluster *clustertest.Cluster, hardware *recording.Simulator, platform string) time.Duration {
 	start := time.Now()
 	_, err := hardware.InjectLimit(t.Context(), &umbrav1.InjectLimitRequest{Targets: []string{platform}, PowerFactor: new(0.5)})
 	require.NoError(t, err)
@@ -170,9 +171,9 @@ func TestOverloadWithImmediateRetries(t *testing.T) {
 	// With one thread a server, the flood can exceed the cluster's capacity on any host.
 	t.Setenv("GOMAXPROCS", "1")
 	cluster := clustertest.Start(t, devcluster.NewShape(3, 2))
-	hardware, err := dialSimulator(cluster.Config)
+	hardware, err := recording.DialSimulator(cluster.Config)
 	require.NoError(t, err)
-	defer hardware.connection.Close()
+	defer hardware.Connection.Close()
 	for index := range 6 {
 		_, err := cluster.Tenant.Submit(t.Context(), fmt.Sprint("filler-", index), newSpec(1500, time.Hour, 2*time.Hour))
 		require.NoError(t, err)

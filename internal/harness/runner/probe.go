@@ -8,7 +8,6 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/history"
-	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 const (
@@ -48,7 +47,7 @@ func (r *recentSubmissions) drawRequest() *umbrav1.SubmitTaskRequest {
 func (l *load) probeServers(ctx context.Context) {
 	var probes sync.WaitGroup
 	defer probes.Wait()
-	for index := 0; l.sleepUntil(ctx, l.getTime()+probeInterval); index++ {
+	for index := 0; l.sleepUntil(ctx, l.GetTime()+probeInterval); index++ {
 		if request := l.recent.drawRequest(); request != nil {
 			probes.Go(func() { l.probeServer(ctx, index%len(l.servers), request) })
 		}
@@ -60,21 +59,21 @@ func (l *load) probeServer(ctx context.Context, serverIndex int, request *umbrav
 	defer cancel()
 	tasks, token := umbrav1.NewTaskServiceClient(l.observer.Connection(serverIndex)), l.selectToken(request.Tenant)
 	methods := []history.Method{history.MethodGet, history.MethodListDecisions, history.MethodSubmit}
-	call := l.beginCall(methods[rand.IntN(len(methods))], scenario.TaskKey{Tenant: request.Tenant, RequestID: request.RequestId}, l.getTime())
+	call := l.BeginCall(methods[rand.IntN(len(methods))], history.TaskKey{Tenant: request.Tenant, RequestID: request.RequestId}, l.GetTime())
 	call.Server = l.servers[serverIndex]
 	switch call.Method {
 	case history.MethodGet:
 		response, err := tasks.GetTask(ctx, &umbrav1.GetTaskRequest{Tenant: request.Tenant, RequestId: request.RequestId}, token)
-		l.endCall(call, response.GetTask(), err)
+		l.EndCall(call, response.GetTask(), err)
 	case history.MethodListDecisions:
 		response, err := tasks.ListDecisions(ctx, &umbrav1.ListDecisionsRequest{Tenant: request.Tenant, RequestId: request.RequestId}, token)
 		for _, decision := range response.GetDecisions() {
 			call.Decisions = append(call.Decisions, l.ConvertDecision(decision))
 		}
-		l.endCall(call, nil, err)
+		l.EndCall(call, nil, err)
 	default:
 		call.Request = l.ConvertRequest(request.Spec)
 		response, err := tasks.SubmitTask(ctx, request, token)
-		l.endCall(call, response.GetTask(), err)
+		l.EndCall(call, response.GetTask(), err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
+	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/harness/report"
 	"github.com/kobalt-orbital/umbra/internal/history"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -58,25 +59,22 @@ type run struct {
 	disruptions []scenario.Event
 
 	cluster *devcluster.Cluster
-	// operator reaches the servers as any client does. observer also reaches an isolated one.
-	operator, observer *client.Client
-	simulator          *simulatorClient
+	// observer reaches the servers as Operator does, and also an isolated one.
+	observer  *client.Client
+	simulator *recording.Simulator
 	// servers names the server at each endpoint, and shards the replicas of each shard.
 	servers []string
 	shards  [][]string
 
-	history.Converter
-	writer *history.Writer
+	recording.Recorder
 	faults *faultSet
-
-	endMutex sync.Mutex
-	end      history.End
 }
 
 // Run plays the scenario, writes the history, checks it, and writes the report.
 // A violated promise is in the report, and is no error.
 func Run(ctx context.Context, options Options) (*report.Report, error) {
 	r := &run{Options: options}
+	r.Listener = options.OnRecord
 	r.faults = newFaultSet(r)
 	if err := r.readScenario(); err != nil {
 		return nil, err
@@ -95,7 +93,7 @@ func (r *run) readScenario() (err error) {
 	if r.outline, err = scenario.ReadOutline(r.ScenarioPath); err != nil {
 		return err
 	}
-	r.end.Time = r.outline.EndTime
+	r.End.Time = r.outline.EndTime
 	return r.visitEvents(func(event scenario.Event) bool {
 		switch event.(type) {
 		case *scenario.Fault, *scenario.Degrade, *scenario.Recover:
@@ -141,19 +139,17 @@ func (r *run) recordHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err = r.play(ctx); r.writer == nil {
+	if err = r.play(ctx); r.Writer == nil {
 		return err
 	}
 	stopCluster()
 	if err == nil {
 		var bound scenario.Bound
 		bound, err = scenario.ComputeBound(r.ScenarioPath)
-		r.end.GoodputBound = bound.WattSeconds
+		r.End.GoodputBound = bound.WattSeconds
 	}
-	if err != nil {
-		r.addError(err)
-	}
-	return errors.Join(err, r.writer.Close(r.end))
+	r.AddError(err)
+	return errors.Join(err, r.Close())
 }
 
 // openCluster attaches to or starts the cluster. stop may be called more than once.
@@ -196,7 +192,7 @@ func (r *run) play(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watch, err := r.startRecording(ctx, &group)
+	err := r.startRecording(ctx, &group)
 	if err != nil {
 		return err
 	}
@@ -219,26 +215,17 @@ func (r *run) play(ctx context.Context) error {
 		return err
 	}
 	r.printNote("reading the final state")
-	if err := errors.Join(r.readTasks(ctx), watch.waitUntilCurrent(ctx), r.recordExternalFaults()); err != nil {
-		r.addError(err)
-	}
-	// Meter samples and job events travel apart from the commits.
-	r.sleepUntil(ctx, r.end.Time+time.Second)
-	if err := r.writer.WaitForEvidence(ctx, r.end.Time); err != nil {
-		r.addError(err)
-	}
+	r.RecordFinalState(ctx)
+	r.AddError(r.recordExternalFaults())
 	if r.OnEnd != nil {
-		r.OnEnd(ctx, r.operator)
+		r.OnEnd(ctx, r.Operator)
 	}
 	return nil
 }
 
-// getTime returns the time since the start of the run.
-func (r *run) getTime() time.Duration { return time.Since(r.StartTime) }
-
 // sleepUntil reports whether the time of the run reached at before ctx ended.
 func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
-	if delay := at - r.getTime(); delay > 0 {
+	if delay := at - r.GetTime(); delay > 0 {
 		select {
 		case <-ctx.Done():
 		case <-time.After(delay):
@@ -247,27 +234,13 @@ func (r *run) sleepUntil(ctx context.Context, at time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-func (r *run) writeRecord(record history.Record) {
-	r.writer.Write(record)
-	if r.OnRecord != nil {
-		r.OnRecord(record)
-	}
-}
-
-// addError records that the history is incomplete, which fails the check.
-func (r *run) addError(err error) {
-	r.endMutex.Lock()
-	defer r.endMutex.Unlock()
-	r.end.Errors = append(r.end.Errors, err.Error())
-}
-
 func (r *run) printNote(format string, arguments ...any) {
 	if r.OnNote == nil {
 		return
 	}
 	var at time.Duration
 	if !r.StartTime.IsZero() {
-		at = max(0, r.getTime())
+		at = max(0, r.GetTime())
 	}
 	r.OnNote(at, fmt.Sprintf(format, arguments...))
 }
@@ -283,7 +256,7 @@ func (r *run) sampleMemory(ctx context.Context) {
 			byRole[process.Role], total = byRole[process.Role]+size, total+size
 		}
 		if total > highestTotal {
-			r.end.MemoryBytes, highestTotal = byRole, total
+			r.End.MemoryBytes, highestTotal = byRole, total
 		}
 		if index == sampleCount-1 {
 			return

@@ -17,6 +17,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
+	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 	"github.com/kobalt-orbital/umbra/internal/harness/report"
 	"github.com/kobalt-orbital/umbra/internal/history"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -42,18 +43,18 @@ func (r *run) connect(ctx context.Context) (disconnect func(), err error) {
 		}
 	}
 	config := r.cluster.Config
-	if r.operator, err = client.New(config, client.Options{}); err != nil {
+	if r.Operator, err = client.New(config, client.Options{}); err != nil {
 		return disconnect, err
 	}
-	closers = append(closers, r.operator.Close)
+	closers = append(closers, r.Operator.Close)
 	if r.observer, err = client.New(config, client.Options{DialOptions: []grpc.DialOption{grpc.WithContextDialer(dialAsObserver)}}); err != nil {
 		return disconnect, err
 	}
 	closers = append(closers, r.observer.Close)
-	if r.simulator, err = dialSimulator(config); err != nil {
+	if r.simulator, err = recording.DialSimulator(config); err != nil {
 		return disconnect, err
 	}
-	closers = append(closers, r.simulator.connection.Close)
+	closers = append(closers, r.simulator.Connection.Close)
 	if err := r.readLayout(ctx); err != nil {
 		return disconnect, err
 	}
@@ -61,7 +62,7 @@ func (r *run) connect(ctx context.Context) (disconnect func(), err error) {
 }
 
 func (r *run) readLayout(ctx context.Context) error {
-	status, err := r.operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
+	status, err := r.Operator.Cluster.GetCluster(ctx, &umbrav1.GetClusterRequest{})
 	if err != nil {
 		return fmt.Errorf("read the cluster's status: %w", err)
 	}
@@ -80,49 +81,44 @@ func (r *run) readLayout(ctx context.Context) error {
 
 // startRecording fixes the start time, creates the history with the state before
 // the run, and starts the goroutines that record the ledger and the simulator.
-func (r *run) startRecording(ctx context.Context, group *sync.WaitGroup) (*watch, error) {
+func (r *run) startRecording(ctx context.Context, group *sync.WaitGroup) error {
 	fleet := &r.outline.Fleet
 	policy := &umbrav1.Policy{ApprovalThresholdWatts: &fleet.ApprovalThresholdWatts}
-	if _, err := r.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: policy}); err != nil {
-		return nil, fmt.Errorf("set the approval threshold: %w", err)
+	if _, err := r.Operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: policy}); err != nil {
+		return fmt.Errorf("set the approval threshold: %w", err)
 	}
 	watch, err := openWatch(ctx, r)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	initialState, err := r.readInitialState(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	limits, err := computeScenarioLimits(r.outline)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if r.StartTime, err = r.simulator.scheduleLimits(ctx, r.outline.Limits); err != nil {
-		return nil, err
+	if r.StartTime, err = r.scheduleLimits(ctx, r.outline.Limits); err != nil {
+		return err
 	}
-	r.writer, err = history.Create(filepath.Join(r.OutputDirectory, report.HistoryFileName), history.Header{
+	r.Writer, err = history.Create(filepath.Join(r.OutputDirectory, report.HistoryFileName), history.Header{
 		StartTime: r.StartTime, Shards: r.shards, IsShared: r.ConfigPath != "",
 		Safety:            history.Load{Power: scenario.ToMilliwatts(fleet.SafetyPowerWatts), Heat: scenario.ToMilliwatts(fleet.SafetyHeatWatts)},
 		ApprovalThreshold: scenario.ToMilliwatts(fleet.ApprovalThresholdWatts), BackplaneBitsPerSecond: fleet.BackplaneBitsPerSecond,
 	})
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for _, commit := range initialState {
-		r.writeRecord(history.Record{Commit: r.ConvertCommit(commit, r.getTime())})
+		r.WriteRecord(history.Record{Commit: r.ConvertCommit(commit, r.GetTime())})
 	}
 	for _, cellLimits := range limits {
-		r.writeRecord(history.Record{Limits: cellLimits})
+		r.WriteRecord(history.Record{Limits: cellLimits})
 	}
 	watch.startWatchers(ctx, group)
-	group.Go(func() {
-		err := r.simulator.observe(ctx, func(response *umbrav1.ObserveResponse) { r.writeRecord(r.ConvertObservation(response)) })
-		if ctx.Err() == nil {
-			r.addError(fmt.Errorf("observe the simulator: %w", err))
-		}
-	})
-	return watch, nil
+	group.Go(func() { r.RecordObservations(ctx, r.simulator) })
+	return nil
 }
 
 // readInitialState returns, as commits of sequence 0, the cells and the tasks that exist before the run.
@@ -130,7 +126,7 @@ func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 	var commits []*umbrav1.Commit
 	now := timestamppb.Now()
 	fleet := &r.outline.Fleet
-	for cell, err := range r.operator.ListCells(ctx, "") {
+	for cell, err := range r.Operator.ListCells(ctx, "") {
 		if err != nil {
 			return nil, fmt.Errorf("list cells: %w", err)
 		}
@@ -142,7 +138,7 @@ func (r *run) readInitialState(ctx context.Context) ([]*umbrav1.Commit, error) {
 	if len(commits) != fleet.CountCells() {
 		return nil, fmt.Errorf("the cluster has %d cells, but the scenario's fleet has %d", len(commits), fleet.CountCells())
 	}
-	for task, err := range r.operator.ListTasks(ctx, nil) {
+	for task, err := range r.Operator.ListTasks(ctx, nil) {
 		if err != nil {
 			return nil, fmt.Errorf("list tasks: %w", err)
 		}
@@ -174,21 +170,6 @@ func computeScenarioLimits(outline *scenario.Outline) ([]*history.Limits, error)
 		last.Cells = append(last.Cells, outline.Fleet.FormatCellName(cellIndex))
 	}
 	return groups, nil
-}
-
-// readTasks records the final listing.
-func (r *run) readTasks(ctx context.Context) error {
-	invoked := r.getTime()
-	for task, err := range r.operator.ListTasks(ctx, nil) {
-		if err != nil {
-			return fmt.Errorf("final listing of the tasks: %w", err)
-		}
-		r.writeRecord(history.Record{Call: &history.Call{
-			TaskKey: history.TaskKey{Tenant: task.Tenant, RequestID: task.RequestId}, Method: history.MethodFinalRead,
-			Scheduled: invoked, Invoked: invoked, Returned: r.getTime(), Code: history.CodeOK, Reply: new(r.ConvertStatus(task)),
-		}})
-	}
-	return nil
 }
 
 // validateTargets refuses, before anything is sent, a scenario whose faults need processes that the cluster does not list.

@@ -2,60 +2,32 @@ package runner
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
-	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
 )
 
 // settleTime lets the forecasts commit and the observers connect before the first event.
 const settleTime = 500 * time.Millisecond
 
-type simulatorClient struct {
-	umbrav1.SimulatorServiceClient
-	connection *grpc.ClientConn
-}
-
-func dialSimulator(config *client.Config) (*simulatorClient, error) {
-	if config.SimulatorEndpoint == "" {
-		return nil, errors.New("the configuration has no simulator_endpoint, which a scenario needs")
-	}
-	address, err := client.ParseEndpoint(config.SimulatorEndpoint)
-	if err != nil {
-		return nil, fmt.Errorf("simulator_endpoint: %w", err)
-	}
-	tlsConfig, err := config.LoadTLS()
-	if err != nil {
-		return nil, err
-	}
-	connection, err := grpc.NewClient("passthrough:///"+address,
-		append(client.NewDialOptions(tlsConfig), grpc.WithDefaultCallOptions(client.NewTokenOption(config.SelectToken(""))))...)
-	if err != nil {
-		return nil, err
-	}
-	return &simulatorClient{umbrav1.NewSimulatorServiceClient(connection), connection}, nil
-}
-
 // scheduleLimits chooses the run's start time and hands the simulator every
 // limit event, which it keeps from the scheduler until the event's notice. If
 // that takes so long that the start is near, it begins again with a later one.
-func (s *simulatorClient) scheduleLimits(ctx context.Context, limits []*scenario.Limit) (time.Time, error) {
+func (r *run) scheduleLimits(ctx context.Context, limits []*scenario.Limit) (time.Time, error) {
 	for delay := 2*settleTime + time.Duration(len(limits))*3*time.Millisecond; ; delay *= 2 {
 		// Ledger times are whole milliseconds. Add keeps the monotonic reading, which Truncate would drop.
 		startTime := time.Now().Add(delay)
 		startTime = startTime.Add(-time.Duration(startTime.Nanosecond()) % time.Millisecond)
-		if _, err := s.ResetModels(ctx, &umbrav1.ResetModelsRequest{StartTime: timestamppb.New(startTime)}); err != nil {
+		if _, err := r.simulator.ResetModels(ctx, &umbrav1.ResetModelsRequest{StartTime: timestamppb.New(startTime)}); err != nil {
 			return time.Time{}, fmt.Errorf("reset the simulator: %w", err)
 		}
 		for _, limit := range limits {
-			if _, err := s.InjectLimit(ctx, &umbrav1.InjectLimitRequest{
+			if _, err := r.simulator.InjectLimit(ctx, &umbrav1.InjectLimitRequest{
 				Targets: limit.Targets, PowerFactor: limit.PowerFactor, HeatFactor: limit.HeatFactor,
 				ForecastPowerFactor: limit.ForecastPowerFactor, ForecastHeatFactor: limit.ForecastHeatFactor,
 				StartTime: timestamppb.New(startTime.Add(limit.GetTime())),
@@ -68,18 +40,6 @@ func (s *simulatorClient) scheduleLimits(ctx context.Context, limits []*scenario
 			return startTime, nil
 		}
 	}
-}
-
-// observe passes each response to record until the stream fails or ctx ends.
-func (s *simulatorClient) observe(ctx context.Context, record func(*umbrav1.ObserveResponse)) error {
-	stream, err := s.Observe(ctx, &umbrav1.ObserveRequest{})
-	for err == nil {
-		var response *umbrav1.ObserveResponse
-		if response, err = stream.Recv(); err == nil {
-			record(response)
-		}
-	}
-	return err
 }
 
 func convertSeconds(seconds float64) *durationpb.Duration {

@@ -23,7 +23,6 @@ const (
 	// watchSilenceTimeout is several intervals of a server's empty responses.
 	watchSilenceTimeout = 5 * time.Second
 	reconnectDelay      = 100 * time.Millisecond
-	catchUpTimeout      = time.Minute
 )
 
 // watch records the ledger's commits from several servers at once. Each watcher
@@ -33,9 +32,8 @@ type watch struct {
 	run *run
 
 	mutex sync.Mutex
-	// written holds each shard's last commit in the history, and covered the
-	// sequence up to which the history has all of that shard's commits.
-	written, covered []uint64
+	// written holds each shard's last commit in the history.
+	written []uint64
 	// latest is the position of the watcher that last wrote a commit.
 	latest watchPosition
 }
@@ -48,25 +46,15 @@ type watchPosition struct {
 
 // openWatch fixes the position from which the watchers will start.
 func openWatch(ctx context.Context, r *run) (*watch, error) {
-	present, err := readPresentPosition(ctx, r.operator)
+	present, err := r.ReadPosition(ctx)
 	if err != nil {
 		return nil, err
 	}
 	shardCount := len(r.shards)
 	return &watch{
-		run: r, written: make([]uint64, shardCount), covered: make([]uint64, shardCount),
+		run: r, written: make([]uint64, shardCount),
 		latest: watchPosition{present.Cursor, make([]uint64, shardCount)},
 	}, nil
-}
-
-func readPresentPosition(ctx context.Context, operator *client.Client) (response *umbrav1.WatchTasksResponse, err error) {
-	for response, err = range operator.Watch(ctx, &umbrav1.WatchTasksRequest{IncludeCells: true}) {
-		break
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open a watch: %w", err)
-	}
-	return response, nil
 }
 
 func (w *watch) startWatchers(ctx context.Context, group *sync.WaitGroup) {
@@ -78,7 +66,7 @@ func (w *watch) startWatchers(ctx context.Context, group *sync.WaitGroup) {
 				if err := w.followServer(ctx, serverIndex, &position); status.Code(err) == codes.OutOfRange {
 					position = w.copyLatestPosition()
 				}
-				w.run.sleepUntil(ctx, w.run.getTime()+reconnectDelay)
+				w.run.sleepUntil(ctx, w.run.GetTime()+reconnectDelay)
 			}
 		})
 	}
@@ -97,7 +85,7 @@ func (w *watch) followServer(ctx context.Context, serverIndex int, position *wat
 	timer := time.AfterFunc(watchSilenceTimeout, cancel)
 	defer timer.Stop()
 	stream, err := umbrav1.NewTaskServiceClient(w.run.observer.Connection(serverIndex)).WatchTasks(ctx,
-		&umbrav1.WatchTasksRequest{Cursor: position.cursor, IncludeCells: true}, client.NewTokenOption(w.run.cluster.Config.SelectToken("")))
+		w.run.NewWatchRequest(position.cursor), client.NewTokenOption(w.run.cluster.Config.SelectToken("")))
 	// Recording is slower than receiving, and must not delay the time at which later commits count as received.
 	type arrival struct {
 		response *umbrav1.WatchTasksResponse
@@ -110,7 +98,7 @@ func (w *watch) followServer(ctx context.Context, serverIndex int, position *wat
 			var response *umbrav1.WatchTasksResponse
 			if response, err = stream.Recv(); err == nil {
 				timer.Stop()
-				arrivals <- arrival{response, w.run.getTime()}
+				arrivals <- arrival{response, w.run.GetTime()}
 				timer.Reset(watchSilenceTimeout)
 			}
 		}
@@ -123,7 +111,7 @@ func (w *watch) followServer(ctx context.Context, serverIndex int, position *wat
 
 func (w *watch) recordResponse(server string, response *umbrav1.WatchTasksResponse, received time.Duration, position *watchPosition) {
 	if slices.ContainsFunc(response.Commits, func(commit *umbrav1.Commit) bool { return int(commit.Shard) >= len(w.written) }) {
-		w.run.addError(fmt.Errorf("%s sent a commit of a shard that was added during the run", server))
+		w.run.AddError(fmt.Errorf("%s sent a commit of a shard that was added during the run", server))
 		return
 	}
 	witnesses := map[uint32]*history.Witness{}
@@ -144,39 +132,14 @@ func (w *watch) recordResponse(server string, response *umbrav1.WatchTasksRespon
 	for _, commit := range response.Commits {
 		if commit.Sequence > w.written[commit.Shard] {
 			w.written[commit.Shard], isLatest = commit.Sequence, true
-			w.run.writeRecord(history.Record{Commit: w.run.ConvertCommit(commit, received)})
+			w.run.WriteRecord(history.Record{Commit: w.run.ConvertCommit(commit, received)})
 		}
 	}
 	if isLatest {
 		w.latest = watchPosition{position.cursor, slices.Clone(position.previous)}
 	}
-	for shard, sequence := range response.Sequences[:min(len(response.Sequences), len(w.covered))] {
-		w.covered[shard] = max(w.covered[shard], sequence)
-	}
+	w.run.CoverSequences(response.Sequences)
 	for _, witness := range witnesses {
-		w.run.writeRecord(history.Record{Witness: witness})
+		w.run.WriteRecord(history.Record{Witness: witness})
 	}
-}
-
-// waitUntilCurrent returns once the history has every transaction that committed before the call.
-func (w *watch) waitUntilCurrent(ctx context.Context) error {
-	present, err := readPresentPosition(ctx, w.run.operator)
-	if err != nil {
-		return err
-	}
-	deadline := w.run.getTime() + catchUpTimeout
-	for shard := range w.covered {
-		for w.getCovered(shard) < present.Sequences[shard] {
-			if now := w.run.getTime(); now > deadline || !w.run.sleepUntil(ctx, now+10*time.Millisecond) {
-				return fmt.Errorf("the watchers reached sequence %d of shard %d, expected %d", w.getCovered(shard), shard, present.Sequences[shard])
-			}
-		}
-	}
-	return nil
-}
-
-func (w *watch) getCovered(shard int) uint64 {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.covered[shard]
 }
