@@ -6,6 +6,8 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -19,8 +21,13 @@ const maxSuggestionHorizon = 30 * 24 * 3_600_000
 func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb.Task, *ledgerpb.Result) {
 	block := ledger.AllocateTaskBlock(p.state, &p.submissions)
 	task := &block.task
-	task.Id, task.Tenant, task.RequestId, task.Spec = p.state.Sequence()+1, command.Tenant, command.RequestId, command.Spec
-	task.Revision, task.Status, task.SubmittedAt = 1, ledgerpb.Status_STATUS_PENDING, now
+	task.Id = p.state.Sequence() + 1
+	task.Tenant = command.Tenant
+	task.RequestId = command.RequestId
+	task.Spec = command.Spec
+	task.Revision = 1
+	task.Status = ledgerpb.Status_STATUS_PENDING
+	task.SubmittedAt = now
 	block.result.Task = task
 	return task, &block.result
 }
@@ -31,17 +38,17 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return ledger.AnswerResubmission(existing, command.Spec)
 	}
 	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
-		return refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
 	}
 	if deadline := command.SubmissionDeadline; deadline != 0 && now >= deadline {
-		return refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
 	}
 	if command.MayHaveOtherOwner && p.state.IsReconciling() {
-		return refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
 	}
 	// The import of an existing request ID is never refused.
 	if p.fullTenants[command.Tenant] && (!command.HasOwner || command.ForwardTo == nil) {
-		return refuse(ledgerpb.Refusal_REFUSAL_HISTORY_LIMIT,
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_HISTORY_LIMIT,
 			"the finished tasks of tenant %q have reached the policy's history limit; wait until some expire, or ask an operator to raise it", command.Tenant)
 	}
 	if command.ForwardTo != nil {
@@ -50,7 +57,7 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	owner := p.getTenant(command.Tenant)
 	if limit := max(0, p.getQuota(command.Tenant).liveTasks); owner.countQuotaTasks() >= limit {
 		p.noteShortfall(command.Tenant, shortfall{taskCount: 1})
-		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
 			command.Tenant, owner.liveTasks, owner.countQuotaTasks(), limit)
 	}
 	task, result := p.newTask(now, command)
@@ -60,48 +67,50 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
-	return p.commitResult(p.newTransaction(now, append(displaced, task)...), result)
+	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), result)
 }
 
 // forwardTask commits a pointer to the shard that decides the request.
 func (p *Planner) forwardTask(now int64, command *ledgerpb.SubmitCommand, shard uint32) *ledgerpb.Result {
 	pointer, result := p.newTask(now, command)
-	pointer.Status, pointer.OwnerShard, pointer.FinishedAt = ledgerpb.Status_STATUS_FORWARDED, shard, now
-	return p.commitResult(p.newTransaction(now, pointer), result)
+	pointer.Status = ledgerpb.Status_STATUS_FORWARDED
+	pointer.OwnerShard = shard
+	pointer.FinishedAt = now
+	return p.committer.CommitResult(p.committer.NewTransaction(now, pointer), result)
 }
 
 // admitTask decides task, a new record that is pending and has no reservation.
-// It changes no state, and returns the next revisions of the tasks that must make room.
+// It changes no state, and returns the next revisions of the preempted tasks.
 func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
 	if p.rejectInfeasible(now, task) {
 		return nil
 	}
-	canWait := now < computeExpiry(task)
+	canWait := now < lifecycle.ComputeExpiry(task)
 	if threshold := p.state.Policy().ApprovalThreshold; threshold > 0 && task.Spec.Power > threshold && !task.Approved {
-		why := cause{umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold}
+		cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_APPROVAL_REQUIRED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, threshold)
 		if canWait {
-			addDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, why)
+			lifecycle.AddDecision(now, task, umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL, cause)
 		} else {
-			rejectTask(now, task, why.withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
+			lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
 		}
 		return nil
 	}
-	outlook := p.reserveTask(now, task, owner)
+	result := p.reserveTask(now, task, owner)
 	switch {
-	case outlook.isReserved:
+	case result.isReserved:
 	case canWait:
-		waitlistTask(now, task, outlook)
+		waitlistTask(now, task, result)
 	default:
-		p.rejectExpired(now, task, outlook.obstacle)
+		p.rejectExpired(now, task, result.blockingCause)
 	}
-	return outlook.displaced
+	return result.displaced
 }
 
 // waitlistTask defers task, a new record, without a reservation.
-func waitlistTask(now int64, task *ledgerpb.Task, outlook outlook) {
-	decideWithCause(now, task, outlook.obstacle)
-	if outlook.end > 0 {
-		task.Decision.WindowStart, task.Decision.WindowEnd = outlook.start, outlook.end
+func waitlistTask(now int64, task *ledgerpb.Task, result reservationResult) {
+	lifecycle.DecideTask(now, task, result.blockingCause)
+	if result.end > 0 {
+		task.Decision.WindowStart, task.Decision.WindowEnd = result.start, result.end
 	}
 }
 
@@ -110,21 +119,21 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 	spec := task.Spec
 	best := p.fleet.getBestRating(now, spec)
 	if best == (timeline.Load{}) && len(spec.Platforms) > 0 {
-		rejectTask(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
+		lifecycle.RejectTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
 		return true
 	}
 	if rejectAboveRating(now, task, best) {
 		return true
 	}
-	if why, isExceeded := p.checkQuotaSize(task); isExceeded {
-		rejectTask(now, task, why)
+	if cause, isExceeded := p.checkQuotaSize(task); isExceeded {
+		lifecycle.RejectTask(now, task, cause)
 		return true
 	}
 	start := max(now, spec.EarliestStart)
-	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, max(spec.MinPower, computeRatedPower(spec, best)))) + getPaddingTime(task) + minFinishMargin
+	neededTime := min(maxWork, timeline.MulDiv(spec.Power, spec.Duration, max(spec.MinPower, computeRatedPower(spec, best)))) + lifecycle.GetPaddingTime(task) + lifecycle.MinFinishMargin
 	if start+neededTime > spec.Deadline {
-		why := cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start)}
-		rejectTask(now, task, why).SuggestedDeadline = start + neededTime + RejectionMargin
+		cause := lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, max(0, spec.Deadline-start))
+		lifecycle.RejectTask(now, task, cause).SuggestedDeadline = start + neededTime + lifecycle.RejectionMargin
 		return true
 	}
 	return false
@@ -138,11 +147,11 @@ func (p *Planner) rejectOversized(now int64, task *ledgerpb.Task) bool {
 // rejectAboveRating is rejectOversized for the rating best, which is zero if there is no cell.
 func rejectAboveRating(now int64, task *ledgerpb.Task, best timeline.Load) bool {
 	spec := task.Spec
-	why, isExceeded := toCause(getMinRequirement(spec).FindShortfall(best))
+	cause, isExceeded := lifecycle.ToCause(getMinRequirement(spec).FindShortfall(best))
 	if !isExceeded || best == (timeline.Load{}) {
 		return false
 	}
-	decision := rejectTask(now, task, why.withReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
+	decision := lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY))
 	if power := computeRatedPower(spec, best); power < spec.MinPower {
 		decision.SuggestedPower = power
 	}
@@ -168,25 +177,25 @@ func computeRatedPower(spec *ledgerpb.Spec, best timeline.Load) int64 {
 }
 
 // checkQuotaSize returns the limit that the task exceeds by itself, if any.
-func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (cause, bool) {
+func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 	if work := timeline.MulDiv(task.Spec.Power, max(task.Spec.Duration, task.Spec.MaxDuration), 1); work > maxWork {
-		return cause{umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork}, true
+		return lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.Resource_RESOURCE_ENERGY, work, maxWork), true
 	}
 	if p.state.Quota(task.Tenant) == nil && p.state.Policy().DefaultQuota == nil {
-		return cause{}, false
+		return lifecycle.Cause{}, false
 	}
 	total := p.getTotalQuota(task.Tenant)
 	return quota{runningPower: total.RunningPower, reservedWork: total.ReservedWork}.check(task, &tenant{})
 }
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
-func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, why cause) {
+func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
-	p.fleet.sampleCells(now, task, 2, false, search.probe)
-	decision := rejectTask(now, task, why)
+	p.fleet.sampleCells(now, task, 2, false, search.probeCell)
+	decision := lifecycle.RejectTask(now, task, cause)
 	if search.best != nil {
-		decision.SuggestedDeadline = getEnd(search.getProfile()) + RejectionMargin
+		decision.SuggestedDeadline = getEnd(search.getProfile()) + lifecycle.RejectionMargin
 	}
 }
 
@@ -198,31 +207,31 @@ func (p *Planner) planTask(now int64, command *ledgerpb.SubmitCommand) *ledgerpb
 	return result
 }
 
-// explainTask returns the task with its present outlook in place of its decision.
+// explainTask returns the task with its present estimate in place of its decision.
 func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result {
 	old, refusal := p.findTask(key)
 	if refusal != nil {
 		return refusal
 	}
-	task := copyTask(old)
+	task := lifecycle.CopyTask(old)
 	task.Revision = old.Revision
 	switch {
-	case isAwaitingApproval(task):
+	case lifecycle.IsAwaitingApproval(task):
 		task.Decision = proto.CloneOf(task.Decision)
 		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
-	case ledger.IsStarted(task) && !p.custodian.isConnected(task.Cell):
-		p.custodian.explainSilence(now, task)
+	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
+		p.liveness.ExplainUnreachableCell(now, task)
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
-		isAsRequested := isAsRequested(now, task, appendGrants(nil, task.Reservation, now))
-		decideWithCause(now, task, p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
+		isAsRequested := isAsRequested(now, task, lifecycle.AppendGrants(nil, task.Reservation, now))
+		lifecycle.DecideTask(now, task, p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
 	default:
 		search := p.newSearch(now, task)
-		search.run(p.listPreferredCells(task))
-		outlook := search.describeOutlook()
-		if why, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
-			outlook.obstacle = why
+		search.searchCells(p.listPreferredCells(task))
+		result := search.describeResult()
+		if cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
+			result.blockingCause = cause
 		}
-		waitlistTask(now, task, outlook)
+		waitlistTask(now, task, result)
 	}
 	p.addSuggestions(now, task)
 	task.Decision.Version = 0
@@ -238,7 +247,7 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 	}
 	start := max(now, spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
-		free := cell.Timeline.MinimumFree(start, start+spec.Duration+getPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
+		free := cell.Timeline.MinimumFree(start, start+spec.Duration+lifecycle.GetPaddingTime(task)).Minus(p.newCellDemand(now, task, cell).Headroom)
 		power := min(free.Power, timeline.MulDiv(spec.Power, max(0, free.Heat), max(1, spec.Heat)))
 		if _, isBlocked := p.checkHost(task, cell); !isBlocked && power < spec.MinPower && p.computeFootprint(task, cell).FitsIn(free) {
 			decision.SuggestedPower = max(decision.SuggestedPower, power)
@@ -246,9 +255,9 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 		return false
 	})
 	if !decision.WindowReserved {
-		rejected := copyTask(task)
-		p.rejectExpired(now, rejected, cause{})
-		if deadline := rejected.Decision.SuggestedDeadline; deadline > spec.Deadline+RejectionMargin {
+		rejected := lifecycle.CopyTask(task)
+		p.rejectExpired(now, rejected, lifecycle.Cause{})
+		if deadline := rejected.Decision.SuggestedDeadline; deadline > spec.Deadline+lifecycle.RejectionMargin {
 			decision.SuggestedDeadline = deadline
 		}
 	}
@@ -257,7 +266,7 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 func (p *Planner) findTask(key *ledgerpb.TaskKey) (*ledgerpb.Task, *ledgerpb.Result) {
 	task := p.state.FindTask(key.GetTenant(), key.GetRequestId())
 	if task == nil {
-		return nil, refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "tenant %q has no task with request_id %q", key.GetTenant(), key.GetRequestId())
+		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "tenant %q has no task with request_id %q", key.GetTenant(), key.GetRequestId())
 	}
 	return task, nil
 }
@@ -267,17 +276,13 @@ func (p *Planner) cancelTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result 
 	if refusal != nil {
 		return refusal
 	}
-	task := copyTask(old)
-	if ledger.IsStarted(task) && !p.custodian.isConnected(task.Cell) {
+	task := lifecycle.CopyTask(old)
+	if ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell) {
 		// The cell may be dead, so the job is billed only until its last heartbeat to this leader.
-		replaceProfile(p.custodian.heartbeats[task.Cell], task, nil)
+		lifecycle.ReplaceProfile(p.liveness.GetLastHeartbeat(task.Cell), task, nil)
 	}
-	finishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
-	return p.commitResult(p.newTransaction(now, task), &ledgerpb.Result{Task: task})
-}
-
-func isAwaitingApproval(task *ledgerpb.Task) bool {
-	return task.Decision.GetOutcome() == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL
+	lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), &ledgerpb.Result{Task: task})
 }
 
 // approveTask decides an approved task afresh, or rejects a denied one. A repeated approval changes nothing.
@@ -288,15 +293,16 @@ func (p *Planner) approveTask(now int64, command *ledgerpb.ApproveCommand) *ledg
 		return refusal
 	case old.Approved && command.Approved:
 		return &ledgerpb.Result{Task: old}
-	case !isAwaitingApproval(old):
-		return refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "task %q does not need approval: its outcome is %s", old.RequestId, old.Decision.Outcome)
+	case !lifecycle.IsAwaitingApproval(old):
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "task %q does not need approval: its outcome is %s", old.RequestId, old.Decision.Outcome)
 	}
-	task := copyTask(old)
+	task := lifecycle.CopyTask(old)
 	var displaced []*ledgerpb.Task
-	if task.Approved = command.Approved; task.Approved {
+	task.Approved = command.Approved
+	if task.Approved {
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	} else {
-		rejectTask(now, task, getCause(old).withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED))
+		lifecycle.RejectTask(now, task, lifecycle.GetCause(old).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_DENIED))
 	}
-	return p.commitResult(p.newTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
 }

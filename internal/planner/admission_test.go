@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestTaskThatFitsStartsAsRequested(t *testing.T) {
@@ -16,7 +17,7 @@ func TestTaskThatFitsStartsAsRequested(t *testing.T) {
 	decision := s.expectDecision("a", accepted, "WITHIN_BUDGET")
 	expectEqual(t, "epoch", task.Epoch, 1)
 	expectEqual(t, "available power", decision.Available, 1800*watt)
-	expectEqual(t, "window length", decision.WindowEnd-decision.WindowStart, minute+profilePadding)
+	expectEqual(t, "window length", decision.WindowEnd-decision.WindowStart, minute+lifecycle.ProfilePadding)
 	s.advance(minute)
 	s.expectStatus("a", pb.Status_STATUS_SUCCEEDED)
 	expectEqual(t, "reserved power after the exit", s.state.Cell("p0-c0").Timeline.At(s.now).Reserved.Power, 0)
@@ -166,12 +167,12 @@ func TestPlanAndExplainCommitNothing(t *testing.T) {
 	sequence := s.state.Sequence()
 
 	plan := s.execute(&pb.Command{Kind: &pb.Command_Plan{Plan: &pb.SubmitCommand{Tenant: "default", Spec: s.newSpec(400, minute, hour)}}}).Task.Decision
-	expectEqual(t, "planned start", plan.WindowStart, s.now+minute+profilePadding)
+	expectEqual(t, "planned start", plan.WindowStart, s.now+minute+lifecycle.ProfilePadding)
 	expectEqual(t, "power that could start now", plan.SuggestedPower, 300*watt)
-	outlook := s.execute(&pb.Command{Kind: &pb.Command_Explain{Explain: newKey("waiting")}}).Task.Decision
-	expectEqual(t, "available power", outlook.Available, 300*watt)
-	expectEqual(t, "reserved", outlook.WindowReserved, false)
-	expectEqual(t, "suggested deadline", outlook.SuggestedDeadline, s.now+2*(minute+profilePadding)+RejectionMargin)
+	result := s.execute(&pb.Command{Kind: &pb.Command_Explain{Explain: newKey("waiting")}}).Task.Decision
+	expectEqual(t, "available power", result.Available, 300*watt)
+	expectEqual(t, "reserved", result.WindowReserved, false)
+	expectEqual(t, "suggested deadline", result.SuggestedDeadline, s.now+2*(minute+lifecycle.ProfilePadding)+lifecycle.RejectionMargin)
 	expectEqual(t, "sequence", s.state.Sequence(), sequence)
 	expectEqual(t, "committed version", s.state.FindTask("default", "waiting").Decision.Version, 1)
 }
@@ -209,6 +210,6 @@ func TestFutureReservationsLeaveSlotsForTasksThatStartNow(t *testing.T) {
 	s.submitMany("later", ledger.MaxTasksPerCell, 1, minute, 2*hour, func(spec *pb.Spec) { spec.EarliestStart = s.now + hour })
 	s.submit("now", 100, minute, hour)
 
-	s.expectDecision(fmt.Sprint("later", maxBookedTasks), deferred, "INSUFFICIENT_JOB_SLOTS")
+	s.expectDecision(fmt.Sprint("later", maxTasksForAdvanceReservation), deferred, "INSUFFICIENT_JOB_SLOTS")
 	s.expectDecision("now", accepted, "WITHIN_BUDGET")
 }

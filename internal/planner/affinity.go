@@ -5,10 +5,11 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// A cell with its limit over idleLoadDivisor free takes any task, since no better one has come.
+// mustAvoid is false if the free load is at least limit/idleLoadDivisor.
 const idleLoadDivisor = 8
 
 // countRequest adds the load that a live task requests, multiplied by sign.
@@ -17,7 +18,8 @@ func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 	for _, name := range spec.Platforms {
 		power := sign * (spec.Power / int64(len(spec.Platforms)))
 		f.totalPinnedPower += power
-		if f.pinnedPowers[name] += power; f.pinnedPowers[name] == 0 {
+		f.pinnedPowers[name] += power
+		if f.pinnedPowers[name] == 0 {
 			delete(f.pinnedPowers, name)
 		}
 		if platform := f.platforms[name]; platform != nil {
@@ -28,17 +30,17 @@ func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 
 // isMismatch reports whether a task that may run anywhere would take from cell what others need more.
 func (f *fleet) isMismatch(spec *ledgerpb.Spec, cell *cellEntry) bool {
-	return len(spec.Platforms)+len(spec.Cells) == 0 && (f.isInDemand(cell.platform) || f.isTooHot(spec, cell))
+	return len(spec.Platforms)+len(spec.Cells) == 0 && (f.isOversubscribed(cell.platform) || f.exceedsHeatRatio(spec, cell))
 }
 
-// isInDemand reports whether pinned tasks favor the platform, and by themselves fill it or load it more than all tasks load the fleet.
-func (f *fleet) isInDemand(platform *pool) bool {
+// isOversubscribed reports whether pinned tasks favor the platform, and by themselves fill it or load it more than all tasks load the fleet.
+func (f *fleet) isOversubscribed(platform *pool) bool {
 	return isRatioGreater(platform.pinnedPower, platform.power, max(f.totalPinnedPower, min(f.capacity.Power, f.requestedLoad.Power)), f.capacity.Power)
 }
 
-// isTooHot reports whether the job makes more heat for its power than the live tasks
+// exceedsHeatRatio reports whether the job makes more heat for its power than the live tasks
 // do, and the cell can shed less than those make and than the fleet can.
-func (f *fleet) isTooHot(spec *ledgerpb.Spec, cell *cellEntry) bool {
+func (f *fleet) exceedsHeatRatio(spec *ledgerpb.Spec, cell *cellEntry) bool {
 	mean := f.requestedLoad
 	return isRatioGreater(spec.Heat, spec.Power, mean.Heat, mean.Power) &&
 		isRatioGreater(mean.Heat, mean.Power, cell.countedLimit.Heat, cell.countedLimit.Power) && isRatioGreater(f.capacity.Heat, f.capacity.Power, cell.countedLimit.Heat, cell.countedLimit.Power)
@@ -47,7 +49,7 @@ func (f *fleet) isTooHot(spec *ledgerpb.Spec, cell *cellEntry) bool {
 // mustAvoid reports whether the task may not use a mismatched cell at all, because many others wait and it has nothing to lose.
 func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
 	if p.isBacklogShort() || task.StartedAt != 0 || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL ||
-		hasLostReservation(task) || !p.fleet.isMismatch(task.Spec, cell) {
+		lifecycle.HasLostReservation(task) || !p.fleet.isMismatch(task.Spec, cell) {
 		return false
 	}
 	step := &cell.Timeline.Steps(now)[0]

@@ -6,6 +6,8 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -15,8 +17,8 @@ const (
 	minRetryDelay     = 500
 	firstRetryDelay   = 2_000
 	retryGrowthFactor = 3
-	// An interrupted large task has much to lose, and searches about rescueRetryDivisor times as often.
-	rescueRetryDivisor = 8
+	// A started large task retries about interruptedRetryDivisor times as often.
+	interruptedRetryDivisor = 8
 )
 
 // Rejections are planned at rejectionsPerMillisecond, a fraction of what a shard
@@ -28,16 +30,16 @@ const (
 
 // backlog indexes the waiters: the tasks that need another transaction from the planner.
 //
-// Each waiter has one alarm, which every replica derives from its record: the
-// start of its reservation, or the time at which it must be rejected. Alarms are served
+// Each waiter has one deadline timer, which every replica derives from its record: the
+// start of its reservation, or the time at which it must be rejected. Deadline timers are served
 // before all other work, and keep the promise that no deferral is overdue.
 //
 // A waiter is also in the queues of the pools that it may use, from which a cell
 // with free load takes work, and it has a retry time at which it searches for a
 // cell itself. Those two only improve the schedule.
 type backlog struct {
-	waiters         map[uint64]*waiter
-	alarms, retries *btree.BTreeG[queueItem]
+	waiters                 map[uint64]*waiter
+	deadlineTimers, retries *btree.BTreeG[queueItem]
 	// optionalRetries replaces retries for the waiters with isRetryOptional. None runs before nextOptionalAt.
 	optionalRetries *btree.BTreeG[queueItem]
 	nextOptionalAt  int64
@@ -53,8 +55,8 @@ type waiter struct {
 	owner           *tenant
 	minLoad         timeline.Load
 	power, duration int64
-	// alarm, retry and rank are the waiter's keys in the alarms, the retries and the queues.
-	alarm, retry, rank int64
+	// deadlineTimer, retry and rank are the waiter's keys in the deadline timers, the retries and the queues.
+	deadlineTimer, retry, rank int64
 	// moveConfirmedAt is when the delay of confirmMove ends.
 	moveConfirmedAt  int64
 	tier             tier
@@ -65,12 +67,12 @@ type waiter struct {
 }
 
 func newBacklog() backlog {
-	return backlog{waiters: map[uint64]*waiter{}, alarms: newQueue(), retries: newQueue(), optionalRetries: newQueue(), deadlineCounts: map[int64]int64{}}
+	return backlog{waiters: map[uint64]*waiter{}, deadlineTimers: newQueue(), retries: newQueue(), optionalRetries: newQueue(), deadlineCounts: map[int64]int64{}}
 }
 
 func (b *backlog) getFirstRequiredTime() int64 {
 	wakeTime := int64(Never)
-	for _, queue := range []*btree.BTreeG[queueItem]{b.alarms, b.retries} {
+	for _, queue := range []*btree.BTreeG[queueItem]{b.deadlineTimers, b.retries} {
 		if item, found := queue.Min(); found {
 			wakeTime = min(wakeTime, item.key)
 		}
@@ -86,7 +88,7 @@ func (b *backlog) getNextWakeTime() int64 {
 	return wakeTime
 }
 
-// recordTickEnd notes whether the tick at now has left an alarm or a required retry due.
+// recordTickEnd notes whether the tick at now has left a deadline timer or a required retry due.
 func (b *backlog) recordTickEnd(now int64) {
 	if b.getFirstRequiredTime() > now {
 		b.behindSince = 0
@@ -102,46 +104,38 @@ func (b *backlog) isLate(now int64) bool {
 }
 
 func needsWaiter(task *ledgerpb.Task) bool {
-	return !ledger.IsStarted(task) || computeUncoveredWork(task) > 0
-}
-
-// isBooked reports whether the task has a reservation and no instance yet.
-func isBooked(task *ledgerpb.Task) bool { return ledger.HasAdvanceReservation(task) }
-
-// computeExpiry returns when a task without a covering reservation is rejected.
-func computeExpiry(task *ledgerpb.Task) int64 {
-	return max(getReservationEnd(task), min(computeLatestStart(task), task.Spec.Deadline-RejectionMargin))
+	return !ledger.IsStarted(task) || lifecycle.ComputeUncoveredWork(task) > 0
 }
 
 func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	spec := task.Spec
 	w := &waiter{
 		id: task.Id, owner: owner, minLoad: getMinLoad(spec), power: spec.Power, duration: spec.Duration, heatClass: getHeatClass(spec),
-		alarm: computeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued,
+		deadlineTimer: lifecycle.ComputeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued,
 	}
 	now := p.state.Time()
-	w.isRetryOptional = task.StartedAt == 0 && !isBooked(task) && !hasLostReservation(task) && spec.EarliestStart <= now &&
+	w.isRetryOptional = task.StartedAt == 0 && !ledger.HasAdvanceReservation(task) && !lifecycle.HasLostReservation(task) && spec.EarliestStart <= now &&
 		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !p.fleet.isLarge(spec)
 	p.backlog.waiters[task.Id] = w
 	switch {
-	case isBooked(task):
-		w.alarm = task.Reservation[0].Start - startLead
-		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.alarm {
+	case ledger.HasAdvanceReservation(task):
+		w.deadlineTimer = task.Reservation[0].Start - lifecycle.StartLead
+		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.deadlineTimer {
 			p.setRetry(w, earliestStart)
 		}
 	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
 		// The move ends in a new record, by a transfer or an abort.
-		w.alarm = Never
-	case isAwaitingApproval(task) || task.Move != nil:
+		w.deadlineTimer = Never
+	case lifecycle.IsAwaitingApproval(task) || task.Move != nil:
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
 		p.setRetry(w, max(now, task.Restart.GetNotBefore()))
 	}
 	p.backlog.spreadRejection(w, task)
-	p.backlog.alarms.Set(w.newItem(w.alarm))
+	p.backlog.deadlineTimers.Set(w.newItem(w.deadlineTimer))
 	switch {
-	case isAwaitingApproval(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
+	case lifecycle.IsAwaitingApproval(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
 	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
 		p.setTier(w, task, p.findTier(task, owner))
 	default:
@@ -149,12 +143,12 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	}
 }
 
-// spreadRejection advances the alarm of a waiter by the time that it takes to
+// spreadRejection advances the deadline timer of a waiter by the time that it takes to
 // reject the others with the same deadline, so that the margin holds for all.
 func (b *backlog) spreadRejection(w *waiter, task *ledgerpb.Task) {
-	if len(task.Reservation) == 0 && w.alarm > task.Spec.Deadline-maxSpread && w.alarm != Never {
+	if len(task.Reservation) == 0 && w.deadlineTimer > task.Spec.Deadline-maxSpread && w.deadlineTimer != Never {
 		second := task.Spec.Deadline / 1000
-		w.alarm = min(w.alarm, task.Spec.Deadline-RejectionMargin-b.deadlineCounts[second]/rejectionsPerMillisecond)
+		w.deadlineTimer = min(w.deadlineTimer, task.Spec.Deadline-lifecycle.RejectionMargin-b.deadlineCounts[second]/rejectionsPerMillisecond)
 		b.deadlineCounts[second]++
 		w.hasDeadlineCount = true
 	}
@@ -163,13 +157,14 @@ func (b *backlog) spreadRejection(w *waiter, task *ledgerpb.Task) {
 func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 	w := p.backlog.waiters[task.Id]
 	if counts, second := p.backlog.deadlineCounts, task.Spec.Deadline/1000; w.hasDeadlineCount {
-		if counts[second]--; counts[second] == 0 {
+		counts[second]--
+		if counts[second] == 0 {
 			delete(counts, second)
 		}
 	}
 	p.setTier(w, task, tierUnqueued)
 	p.setRetry(w, Never)
-	p.backlog.alarms.Delete(w.newItem(w.alarm))
+	p.backlog.deadlineTimers.Delete(w.newItem(w.deadlineTimer))
 	delete(p.backlog.waiters, task.Id)
 }
 
@@ -181,7 +176,8 @@ func (p *Planner) setRetry(w *waiter, retry int64) {
 	if w.retry != Never {
 		queue.Delete(w.newItem(w.retry))
 	}
-	if w.retry = retry; retry != Never {
+	w.retry = retry
+	if retry != Never {
 		queue.Set(w.newItem(retry))
 	}
 }
@@ -191,9 +187,9 @@ func (p *Planner) setRetry(w *waiter, retry int64) {
 // lifetime searches a logarithmic number of times.
 func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 	age := now - task.Decision.DecidedAt
-	delay := min(firstRetryDelay+retryGrowthFactor*age, (w.alarm-now)/2)
+	delay := min(firstRetryDelay+retryGrowthFactor*age, (w.deadlineTimer-now)/2)
 	if task.StartedAt != 0 && p.fleet.isLarge(task.Spec) {
-		delay = min(age, w.alarm-now) / rescueRetryDivisor
+		delay = min(age, w.deadlineTimer-now) / interruptedRetryDivisor
 	}
 	retry := now + max(minRetryDelay, delay)
 	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
@@ -201,97 +197,98 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 			retry = min(retry, changeTime)
 		}
 	}
-	if bookingTime := p.computeBookingTime(task, p.classify(task, w.owner)); bookingTime > now {
-		retry = min(retry, bookingTime)
+	if reservationTime := p.computeReservationTime(task, p.classifyTask(task, w.owner)); reservationTime > now {
+		retry = min(retry, reservationTime)
 	}
 	if ratedAt := p.fleet.all.ratings.lastAddedAt + ratingTimeout; ratedAt > now && !getMinRequirement(task.Spec).FitsIn(p.fleet.all.ratings.getBest(ratedAt)) {
 		retry = min(retry, ratedAt)
 	}
-	if retry >= w.alarm {
+	if retry >= w.deadlineTimer {
 		retry = Never
 	}
 	p.setRetry(w, retry)
 }
 
-// serveAlarms starts the reservations that are due, and rejects the waiters that have expired.
-func (p *Planner) serveAlarms(now int64) {
+// serveDeadlineTimers starts the reservations that are due, and rejects the waiters that have expired.
+func (p *Planner) serveDeadlineTimers(now int64) {
 	// A leader that lacks CPU time ticks rarely, and must still reject tasks before their deadlines.
 	const latenessPerExtraTick, maxExtraTicks = 250, 8
-	if first, found := p.backlog.alarms.Min(); found && first.key < now {
-		p.effortLimit += tickEffort * min((now-first.key)/latenessPerExtraTick, maxExtraTicks)
+	if first, found := p.backlog.deadlineTimers.Min(); found && first.key < now {
+		p.committer.RaiseCostLimit(commit.TickCost * min((now-first.key)/latenessPerExtraTick, maxExtraTicks))
 	}
-	for p.hasEffortLeft() {
-		item, found := p.backlog.alarms.Min()
+	for p.committer.IsWithinCostLimit() {
+		item, found := p.backlog.deadlineTimers.Min()
 		if !found || item.key > now {
 			return
 		}
 		w := item.waiter
-		task := copyTask(p.state.Task(w.id))
+		task := lifecycle.CopyTask(p.state.Task(w.id))
 		switch {
-		case isBooked(task) && p.shouldAwaitVacancy(now, task):
-			p.setAlarm(w, now+vacancyPollInterval)
+		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
+			p.setDeadlineTimer(w, now+vacancyPollInterval)
 			continue
-		case isBooked(task):
-			p.startBookedTask(now, task)
-		case isAwaitingApproval(task):
-			rejectTask(now, task, getCause(task).withReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
+		case ledger.HasAdvanceReservation(task):
+			p.startAdvanceReservation(now, task)
+		case lifecycle.IsAwaitingApproval(task):
+			lifecycle.RejectTask(now, task, lifecycle.GetCause(task).WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED))
 		case ledger.IsAccepting(task.Decision.Outcome):
-			p.setAlarm(w, now+minRetryDelay)
+			p.setDeadlineTimer(w, now+minRetryDelay)
 			p.retryWaiter(now, w)
 			continue
 		default:
-			p.rejectExpired(now, task, getCause(task))
+			p.rejectExpired(now, task, lifecycle.GetCause(task))
 		}
-		if p.commit(p.newTransaction(now, task)) != nil {
-			p.setAlarm(w, now+minRetryDelay)
+		if p.committer.CommitTasks(now, task) != nil {
+			p.setDeadlineTimer(w, now+minRetryDelay)
 		}
 	}
 }
 
-func (p *Planner) setAlarm(w *waiter, alarm int64) {
-	p.backlog.alarms.Delete(w.newItem(w.alarm))
-	w.alarm = alarm
-	p.backlog.alarms.Set(w.newItem(alarm))
+func (p *Planner) setDeadlineTimer(w *waiter, deadlineTimer int64) {
+	p.backlog.deadlineTimers.Delete(w.newItem(w.deadlineTimer))
+	w.deadlineTimer = deadlineTimer
+	p.backlog.deadlineTimers.Set(w.newItem(deadlineTimer))
 }
 
-// startBookedTask starts task, a new record whose reservation is due, or returns it to the waitlist.
-func (p *Planner) startBookedTask(now int64, task *ledgerpb.Task) {
+// startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
+func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
-	why, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant))
+	cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant))
 	if !isBlocked {
-		why, isBlocked = p.checkHost(task, cell)
+		cause, isBlocked = p.checkHost(task, cell)
 	}
 	if !isBlocked {
-		why, isBlocked = p.checkVacancy(now, task)
+		cause, isBlocked = p.checkVacancy(now, task)
 	}
 	// The shard may have had no leader when the reservation began.
-	switch neededTime, availableTime := timeline.DivideUp(computeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now); {
+	switch neededTime, availableTime := timeline.DivideUp(lifecycle.ComputeRemainingWork(now, task), task.Spec.Power), max(0, task.Spec.Deadline-now); {
 	case isBlocked:
 	case neededTime > availableTime:
-		why, isBlocked = cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime}, true
-	case now >= getReservationEnd(task):
-		why, isBlocked = cause{reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
+		cause, isBlocked = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true
+	case now >= lifecycle.GetReservationEnd(task):
+		cause, isBlocked = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
 	}
 	if isBlocked {
-		p.revokeReservation(now, task, why)
+		p.revokeReservation(now, task, cause)
 		return
 	}
-	why = getCause(task)
-	if profile := appendGrants(p.scratch.profile[:0], task.Reservation, now); isAsRequested(now, task, profile) {
-		why = p.findObstacle(now, task, cell, true).withReason(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
+	cause = lifecycle.GetCause(task)
+	if profile := lifecycle.AppendGrants(p.scratch.profile[:0], task.Reservation, now); isAsRequested(now, task, profile) {
+		cause = p.findBlockingCause(now, task, cell, true).WithReason(umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET)
 	}
-	if p.startInstance(now, task, cell); !ledger.IsAccepting(task.Decision.Outcome) {
-		decideWithCause(now, task, why)
+	p.startInstance(now, task, cell)
+	if !ledger.IsAccepting(task.Decision.Outcome) {
+		lifecycle.DecideTask(now, task, cause)
 	}
 }
 
-// revokeReservation returns task, a new record of a booked task, to the waitlist, or rejects it if that is too late.
-func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, why cause) {
+// revokeReservation returns task, a new record of a task with an advance reservation, to the waitlist, or rejects it if that is too late.
+func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
 	task.Cell, task.Reservation = "", nil
-	if now >= computeExpiry(task) {
-		p.rejectExpired(now, task, why)
+	if now >= lifecycle.ComputeExpiry(task) {
+		p.rejectExpired(now, task, cause)
 	} else {
-		decideWithCause(now, task, why)
+		lifecycle.DecideTask(now, task, cause)
 	}
 }
 
@@ -299,7 +296,7 @@ func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, why cause) {
 func (p *Planner) retryWaiters(now int64) {
 	retryFirst := func(queue *btree.BTreeG[queueItem]) bool {
 		item, found := queue.Min()
-		if !found || item.key > now || !p.hasEffortLeft() {
+		if !found || item.key > now || !p.committer.IsWithinCostLimit() {
 			return false
 		}
 		p.retryWaiter(now, item.waiter)
@@ -307,16 +304,17 @@ func (p *Planner) retryWaiters(now int64) {
 	}
 	for retryFirst(p.backlog.retries) {
 	}
-	for effort := p.getEffort(); now >= p.backlog.nextOptionalAt && retryFirst(p.backlog.optionalRetries); {
-		if p.effortRate.perMillisecond > busyEffortRate {
-			p.backlog.nextOptionalAt = now + (p.getEffort()-effort)/busyRetryEffortRate
+	for cost := p.committer.GetCost(); now >= p.backlog.nextOptionalAt && retryFirst(p.backlog.optionalRetries); {
+		if p.costRate.perMillisecond > busyCostRate {
+			p.backlog.nextOptionalAt = now + (p.committer.GetCost()-cost)/busyRetryCostRate
 		}
 	}
 }
 
 func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
-	if p.effort++; isBooked(old) {
+	p.committer.AddCost(1)
+	if ledger.HasAdvanceReservation(old) {
 		// Its earliest start has come, so free load may now pull it forward.
 		p.setRetry(w, Never)
 		p.setTier(w, old, tierWithinShare)
@@ -325,16 +323,17 @@ func (p *Planner) retryWaiter(now int64, w *waiter) {
 	p.scheduleRetry(now, w, old)
 	if ledger.IsStarted(old) {
 		// If that changes nothing, the next cell with enough free load pulls the task.
-		if p.retryStartedTask(now, old); p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
+		p.retryStartedTask(now, old)
+		if p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
 			p.setTier(w, old, p.findTier(old, w.owner))
 		}
 		return
 	}
-	task := copyTask(old)
+	task := lifecycle.CopyTask(old)
 	if task.StartedAt == 0 && p.rejectOversized(now, task) {
-		_ = p.commit(p.newTransaction(now, task))
-	} else if outlook := p.reserveTask(now, task, w.owner); outlook.isReserved {
-		_ = p.commit(p.newTransaction(now, append(outlook.displaced, task)...))
+		_ = p.committer.CommitTasks(now, task)
+	} else if result := p.reserveTask(now, task, w.owner); result.isReserved {
+		_ = p.committer.CommitTasks(now, append(result.displaced, task)...)
 	} else if task.Spec.EarliestStart <= now {
 		p.setTier(w, old, p.findTier(old, w.owner))
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestDeferredTaskKeepsItsReservedWindow(t *testing.T) {
@@ -15,7 +17,7 @@ func TestDeferredTaskKeepsItsReservedWindow(t *testing.T) {
 
 	decision := s.expectDecision("second", deferred, "INSUFFICIENT_POWER")
 	expectEqual(t, "reserved", decision.WindowReserved, true)
-	s.advance(decision.WindowStart - s.now - startLead)
+	s.advance(decision.WindowStart - s.now - lifecycle.StartLead)
 	expectEqual(t, "start", s.expectDecision("second", accepted, "WITHIN_BUDGET").WindowStart, decision.WindowStart)
 }
 
@@ -51,12 +53,12 @@ func TestWaitlistedTaskIsRejectedAtItsLatestStartOrMargin(t *testing.T) {
 	began := s.now
 	s.submit("long", 100, 20*second, 30*second)
 	s.submit("short", 100, 100, 30*second)
-	s.submit("immediate", 100, 100, RejectionMargin)
+	s.submit("immediate", 100, 100, lifecycle.RejectionMargin)
 
 	s.expectDecision("immediate", rejected, "INSUFFICIENT_POWER")
 	s.advance(30 * second)
-	expectEqual(t, "rejection of the long task", s.expectDecision("long", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 10*second-profilePadding-minFinishMargin)
-	expectEqual(t, "rejection of the short task", s.expectDecision("short", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 30*second-RejectionMargin)
+	expectEqual(t, "rejection of the long task", s.expectDecision("long", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 10*second-lifecycle.ProfilePadding-lifecycle.MinFinishMargin)
+	expectEqual(t, "rejection of the short task", s.expectDecision("short", rejected, "INSUFFICIENT_POWER").DecidedAt-began, 30*second-lifecycle.RejectionMargin)
 }
 
 func TestLongBacklogServesUrgentTaskBeforeEarlierOnes(t *testing.T) {
@@ -104,8 +106,8 @@ func TestOpeningIsFilledInBoundedTicks(t *testing.T) {
 	}
 
 	s.planner.Tick(s.now)
-	if count := len(s.planner.changes); count == 0 || count > tickEffort/commitEffort {
-		t.Errorf("one Tick committed %d transactions, expected 1 to %d", count, tickEffort/commitEffort)
+	if count := len(s.planner.committer.ListChanges()); count == 0 || count > commit.TickCost/commit.RecordCost {
+		t.Errorf("one Tick committed %d transactions, expected 1 to %d", count, commit.TickCost/commit.RecordCost)
 	}
 	s.settle()
 	expectEqual(t, "power", s.sumPower("task"), cellCount*1800)
@@ -175,7 +177,7 @@ func TestRejectionsForOneDeadlineAreSpread(t *testing.T) {
 	s.publish("p0-c0", 200)
 	s.submitMany("task", taskCount, 100, second, 10*second)
 
-	s.advance(10*second - RejectionMargin - 51)
+	s.advance(10*second - lifecycle.RejectionMargin - 51)
 	expectEqual(t, "tasks left 51 ms before the margin", s.state.TaskCount(), 51*rejectionsPerMillisecond)
 	s.advance(51)
 	expectEqual(t, "tasks left at the margin", s.state.TaskCount(), 0)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // loadDriver submits log-normal tasks of 20 W and 2 s on average, a tenth of
@@ -66,7 +67,7 @@ func (d *loadDriver) runTask() {
 	for _, change := range d.planner.TakeChanges() {
 		for _, task := range change.Tasks {
 			if ledger.IsStarted(task.New) && !ledger.IsStarted(task.Old) {
-				exitAt := max(d.now+1, getReservationEnd(task.New)-profilePadding)
+				exitAt := max(d.now+1, lifecycle.GetReservationEnd(task.New)-lifecycle.ProfilePadding)
 				d.exits[exitAt] = append(d.exits[exitAt], task.New)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
 // Clients and servers resend a call, and an abandoned attempt may arrive after a
@@ -52,16 +53,16 @@ func (p *Planner) executeOnce(now int64, command *ledgerpb.Command, key callKey)
 		}
 	}
 	if !key.isRefusalOnly {
-		p.callBucket = p.appendCallRecord(key, ledgerpb.Refusal_REFUSAL_NONE)
+		p.committer.CallRecord = p.appendCallRecord(key, ledgerpb.Refusal_REFUSAL_NONE)
 	}
 	result := p.executeCommand(now, command)
-	needsRecord := p.callBucket != nil || key.isRefusalOnly && result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND
+	needsRecord := p.committer.CallRecord != nil || key.isRefusalOnly && result.Refusal == ledgerpb.Refusal_REFUSAL_NOT_FOUND
 	if needsRecord && isFinalOutcome(result.Refusal) {
 		// The command changed nothing, and must change nothing in a later state either.
-		p.callBucket, p.audit = p.appendCallRecord(key, result.Refusal), nil
-		result = p.commitResult(p.newTransaction(now), result)
+		p.committer.CallRecord, p.committer.Audit = p.appendCallRecord(key, result.Refusal), nil
+		result = p.committer.CommitResult(p.committer.NewTransaction(now), result)
 	}
-	p.callBucket = nil
+	p.committer.CallRecord = nil
 	return result
 }
 
@@ -85,12 +86,13 @@ func (p *Planner) appendCallRecord(key callKey, refusal ledgerpb.Refusal) *ledge
 
 func (p *Planner) answerRepeatedCall(command *ledgerpb.Command, refusal ledgerpb.Refusal) *ledgerpb.Result {
 	if refusal != ledgerpb.Refusal_REFUSAL_NONE {
-		return refuse(refusal, "an earlier attempt of this call was refused; make a new call to learn the present reason")
+		return commit.Refuse(refusal, "an earlier attempt of this call was refused; make a new call to learn the present reason")
 	}
 	result := &ledgerpb.Result{Repeated: true}
 	if artifact := command.GetArtifact(); artifact.GetCreate() != nil {
-		if result.Object = p.state.FindArtifact(artifact.Tenant, artifact.Name); result.Object.GetDigest() != artifact.GetCreate().Digest {
-			return refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q was deleted after this call created it", artifact.Name)
+		result.Object = p.state.FindArtifact(artifact.Tenant, artifact.Name)
+		if result.Object.GetDigest() != artifact.GetCreate().Digest {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q was deleted after this call created it", artifact.Name)
 		}
 	}
 	return result

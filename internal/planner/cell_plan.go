@@ -9,15 +9,16 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // cutPadding lengthens the profiles that a cut changes, in milliseconds, for the time that the cell has enforced it by itself.
 const cutPadding = 300
 
-// cellPlan is a draft of one cell's reservations, for removing an overcommit.
+// cellPlan is a tentative copy of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
-// free load. The draft resolves it in order of harm:
+// free load. The plan resolves it in ascending order of lost work:
 //
 //  1. It revokes reservations that have not started, which loses no work.
 //  2. It throttles or suspends started tasks that still finish in time.
@@ -26,79 +27,79 @@ const cutPadding = 300
 // Overrunning jobs yield before all others, and critical tasks after. Last, it gives back what the later
 // steps made unnecessary.
 type cellPlan struct {
-	planner *Planner
-	now     int64
-	cell    *cellEntry
-	budget  timeline.Timeline
-	holders []holder
+	planner    *Planner
+	now        int64
+	cell       *cellEntry
+	budget     timeline.Timeline
+	candidates []preemptionCandidate
 	// suspendedTasks are the instances without a profile.
 	suspendedTasks []*ledgerpb.Task
-	// grants is the storage of the holders' original profiles.
+	// grants is the storage of the candidates' original profiles.
 	grants []timeline.Grant
-	// incoming is the profile of the task for which makeRoom made room.
+	// incoming is the profile of the task that planPreemption has added.
 	incoming []timeline.Grant
 	// incomingOccupation is that task's footprint on the timeline.
 	incomingOccupation timeline.Grant
-	// changedCount counts the changed holders. droppedWork sums the work done by
+	// changedCount counts the changed candidates. droppedWork sums the work done by
 	// those that have lost their profile, and droppedPeerWork leaves out those that rank may evict outright.
 	changedCount                 int
 	droppedWork, droppedPeerWork int64
 	rank                         class
-	// extraPadding is added to the profiles of postponed holders.
+	// extraPadding is added to the profiles of postponed candidates.
 	extraPadding int64
-	// graceEnd is the latest graceEnd of the holders.
+	// graceEnd is the latest graceEnd of the candidates.
 	graceEnd int64
-	// evictsOverruns lets forceNone take the footprint of overrunning jobs, which costs them their unsaved work.
+	// evictsOverruns lets preemptNone take the footprint of overrunning jobs, which costs them their unsaved work.
 	evictsOverruns bool
 }
 
-// holder is a task with a reservation on the cell.
-type holder struct {
+// preemptionCandidate is a task with a reservation on the cell.
+type preemptionCandidate struct {
 	task              *ledgerpb.Task
 	rank              class
 	original, profile []timeline.Grant
 	// isRunning is false for a future reservation and for the target of a move.
 	isRunning bool
 	slack     int64
-	// The draft may change the profile if canYield, and remove it if canLose.
-	canYield, canLose bool
+	// The plan may change the profile if canReschedule, and remove it if canLoseProfile.
+	canReschedule, canLoseProfile bool
 	// If canEvict, it may also take the footprint. eviction is the shortfall for which it has, or nil.
 	canEvict bool
 	eviction *timeline.Shortfall
-	// A relocatable holder loses no work with its profile, because it continues on another cell.
+	// A relocatable candidate loses no work with its profile, because it continues on another cell.
 	isRelocatable bool
 	isChanged     bool
-	// isDropped is set if profile no longer finishes a running holder. It keeps its original profile until graceEnd at least.
+	// isDropped is set if profile no longer finishes a running candidate. It keeps its original profile until graceEnd at least.
 	isDropped bool
 	graceEnd  int64
 }
 
-// newCellPlan returns a draft of the cell. It reuses the storage of the last one, unless keepPlan has taken that.
+// newCellPlan returns a tentative copy of the cell. It reuses the storage of the last one, unless keepPlan has taken that.
 func (p *Planner) newCellPlan(now int64, cell *cellEntry) *cellPlan {
 	return p.newCellPlanOf(now, cell, cell.Tasks())
 }
 
-// keepPlan makes the last draft valid until the next call.
+// keepPlan makes the last plan valid until the next call.
 func (s *scratch) keepPlan() { s.planIndex = 1 - s.planIndex }
 
 func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *cellPlan {
 	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
 	p.scratch.tasks, p.scratch.prefetchSink = tasks, prefetchRecords(tasks)
 	plan := &p.scratch.plans[p.scratch.planIndex]
-	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, holders: plan.holders[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
+	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, candidates: plan.candidates[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
 	plan.budget.CopyFrom(&cell.Timeline, now)
 	grants := plan.grants[:0]
 	for _, task := range tasks {
 		first, isResident := len(grants), task.Cell == cell.name
 		if isResident {
-			grants = appendGrants(grants, task.Reservation, now)
+			grants = lifecycle.AppendGrants(grants, task.Reservation, now)
 		} else {
 			move := task.Move
-			grants = appendGrants(grants, move.Reservation, now)
-			grants = appendGrants(grants, []*ledgerpb.Segment{{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat}}, now)
+			grants = lifecycle.AppendGrants(grants, move.Reservation, now)
+			grants = lifecycle.AppendGrants(grants, []*ledgerpb.Segment{{Start: move.StartedAt, End: move.ExpiresAt, Heat: move.TransferHeat}}, now)
 		}
 		if profile := slices.Clip(grants[first:]); len(profile) > 0 {
-			plan.holders = append(plan.holders, holder{
+			plan.candidates = append(plan.candidates, preemptionCandidate{
 				task: task, original: profile, profile: profile,
 				isRunning: isResident && ledger.IsStarted(task), slack: task.Spec.Deadline - getEnd(profile),
 			})
@@ -107,11 +108,11 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 		}
 	}
 	plan.grants = grants
-	p.effort += 1 + int64(len(plan.holders)/4)
+	p.committer.AddCost(1 + int64(len(plan.candidates)/4))
 	return plan
 }
 
-// prefetchRecords loads what a draft reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
+// prefetchRecords loads what a plan reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
 func prefetchRecords(tasks []*ledgerpb.Task) (sink prefetch.Sink) {
 	for _, task := range tasks {
 		sink += prefetch.Struct(task)
@@ -120,40 +121,40 @@ func prefetchRecords(tasks []*ledgerpb.Task) (sink prefetch.Sink) {
 		sink += prefetch.Struct(task.Spec) + prefetch.Slice(task.Reservation) + prefetch.Sink(task.Decision.Version)
 	}
 	for _, task := range tasks {
-		sink += prefetch.Sink(getReservationEnd(task))
+		sink += prefetch.Sink(lifecycle.GetReservationEnd(task))
 	}
 	return sink
 }
 
-// shedTo changes the draft to fit limits.
-func (c *cellPlan) shedTo(limits []timeline.Limit) {
+// shedToLimits changes the plan to fit limits.
+func (c *cellPlan) shedToLimits(limits []timeline.Limit) {
 	c.budget.SetLimits(limits)
 	c.extraPadding = cutPadding
-	for index := range c.holders {
-		holder := &c.holders[index]
-		holder.rank = c.planner.classify(holder.task, c.planner.getTenant(holder.task.Tenant))
-		holder.canYield, holder.canLose = true, true
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		candidate.rank = c.planner.classifyTask(candidate.task, c.planner.getTenant(candidate.task.Tenant))
+		candidate.canReschedule, candidate.canLoseProfile = true, true
 	}
 	c.resolveOvercommit()
 }
 
-// resolveOvercommit changes holders until the draft fits, and reports whether it does.
+// resolveOvercommit changes candidates until the plan fits, and reports whether it does.
 func (c *cellPlan) resolveOvercommit() bool {
-	var candidates []*holder
-	for index := range c.holders {
-		if holder := &c.holders[index]; holder.canYield && c.isInOvercommit(holder) {
-			candidates = append(candidates, holder)
+	var conflicting []*preemptionCandidate
+	for index := range c.candidates {
+		if candidate := &c.candidates[index]; candidate.canReschedule && c.isInOvercommit(candidate) {
+			conflicting = append(conflicting, candidate)
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *holder) int {
+	slices.SortStableFunc(conflicting, func(a, b *preemptionCandidate) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority), cmp.Compare(b.slack, a.slack))
 	})
-	compareRank := func(h *holder, rank class) int { return cmp.Compare(h.rank, rank) }
-	ordinaryIndex, _ := slices.BinarySearchFunc(candidates, classOverShare, compareRank)
-	criticalIndex, _ := slices.BinarySearchFunc(candidates, classCritical, compareRank)
-	c.revokeReservations(candidates[:ordinaryIndex])
-	c.dropTasks(candidates[:ordinaryIndex])
-	for _, group := range [][]*holder{candidates[ordinaryIndex:criticalIndex], candidates[criticalIndex:]} {
+	compareRank := func(candidate *preemptionCandidate, rank class) int { return cmp.Compare(candidate.rank, rank) }
+	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, classOverShare, compareRank)
+	criticalIndex, _ := slices.BinarySearchFunc(conflicting, classCritical, compareRank)
+	c.revokeReservations(conflicting[:ordinaryIndex])
+	c.dropTasks(conflicting[:ordinaryIndex])
+	for _, group := range [][]*preemptionCandidate{conflicting[ordinaryIndex:criticalIndex], conflicting[criticalIndex:]} {
 		c.revokeReservations(group)
 		c.postponeTasks(group)
 		c.dropTasks(group)
@@ -162,17 +163,17 @@ func (c *cellPlan) resolveOvercommit() bool {
 		return false
 	}
 	for _, isRunning := range []bool{true, false} {
-		for _, holder := range slices.Backward(candidates) {
-			if holder.isChanged && holder.isRunning == isRunning {
-				c.restoreHolder(holder)
+		for _, candidate := range slices.Backward(conflicting) {
+			if candidate.isChanged && candidate.isRunning == isRunning {
+				c.restoreCandidate(candidate)
 			}
 		}
 	}
 	return true
 }
 
-func (c *cellPlan) isInOvercommit(h *holder) bool {
-	for _, grant := range h.profile {
+func (c *cellPlan) isInOvercommit(candidate *preemptionCandidate) bool {
+	for _, grant := range candidate.profile {
 		if shortfall, _ := c.budget.FindConflict(grant); shortfall.IsFound() {
 			return true
 		}
@@ -180,91 +181,98 @@ func (c *cellPlan) isInOvercommit(h *holder) bool {
 	return false
 }
 
-// relieveOvercommit calls yield for each holder of group that is selected and in an overcommit, until the draft fits.
-func (c *cellPlan) relieveOvercommit(group []*holder, isSelected func(*holder) bool, yield func(*holder)) {
+// relieveOvercommit calls yield for each candidate of group that is selected and in an overcommit, until the plan fits.
+func (c *cellPlan) relieveOvercommit(group []*preemptionCandidate, isSelected func(*preemptionCandidate) bool, yield func(*preemptionCandidate)) {
 	_, isOvercommitted := c.budget.FindOvercommit(c.now)
-	for _, holder := range group {
-		if isOvercommitted && isSelected(holder) && c.isInOvercommit(holder) {
-			yield(holder)
+	for _, candidate := range group {
+		if isOvercommitted && isSelected(candidate) && c.isInOvercommit(candidate) {
+			yield(candidate)
 			_, isOvercommitted = c.budget.FindOvercommit(c.now)
 		}
 	}
 }
 
-func (c *cellPlan) setProfile(h *holder, profile []timeline.Grant) {
-	c.budget.RemoveProfile(h.profile)
+func (c *cellPlan) setProfile(candidate *preemptionCandidate, profile []timeline.Grant) {
+	c.budget.RemoveProfile(candidate.profile)
 	c.budget.AddProfile(profile)
-	h.profile, h.isChanged = profile, true
+	candidate.profile, candidate.isChanged = profile, true
 }
 
-func (c *cellPlan) revokeReservations(group []*holder) {
-	c.relieveOvercommit(group, func(h *holder) bool { return !h.isRunning }, func(h *holder) { c.setProfile(h, nil) })
+func (c *cellPlan) revokeReservations(group []*preemptionCandidate) {
+	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return !candidate.isRunning }, func(candidate *preemptionCandidate) { c.setProfile(candidate, nil) })
 }
 
-// postponeTasks refits the running holders. Only one that would otherwise lose its work gives up its finish margin.
-func (c *cellPlan) postponeTasks(group []*holder) {
-	c.relieveOvercommit(group, func(h *holder) bool { return h.isRunning },
-		func(h *holder) { c.refitHolder(h, c.planner.margins.computeFinishMargin(h.task)) })
-	c.relieveOvercommit(group, func(h *holder) bool { return h.isRunning && h.canLose && !h.isRelocatable },
-		func(h *holder) { c.refitHolder(h, 0) })
+// postponeTasks refits the running candidates. Only one that would otherwise lose its work gives up its finish margin.
+func (c *cellPlan) postponeTasks(group []*preemptionCandidate) {
+	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool { return candidate.isRunning },
+		func(candidate *preemptionCandidate) {
+			c.refitCandidate(candidate, c.planner.margins.computeFinishMargin(candidate.task))
+		})
+	c.relieveOvercommit(group, func(candidate *preemptionCandidate) bool {
+		return candidate.isRunning && candidate.canLoseProfile && !candidate.isRelocatable
+	},
+		func(candidate *preemptionCandidate) { c.refitCandidate(candidate, 0) })
 }
 
-// refitHolder gives a running holder a profile within the free load, if one ends finishMargin before its deadline.
-func (c *cellPlan) refitHolder(h *holder, finishMargin int64) {
+// refitCandidate gives a running candidate a profile within the free load, if one ends finishMargin before its deadline.
+func (c *cellPlan) refitCandidate(candidate *preemptionCandidate, finishMargin int64) {
 	p := c.planner
-	p.effort += 2
-	demand := p.newCellDemand(c.now, h.task, c.cell)
+	p.committer.AddCost(2)
+	demand := p.newCellDemand(c.now, candidate.task, c.cell)
 	demand.End -= finishMargin
 	if finishMargin > 0 {
-		demand.Work += h.task.Spec.Power * min(c.extraPadding, h.slack/16)
+		demand.Work += candidate.task.Spec.Power * min(c.extraPadding, candidate.slack/16)
 	}
-	if h.task.Spec.MemoryBytes > 0 && len(c.incoming) > 0 {
-		demand.End = min(demand.End, c.findVacancyEnd(h))
+	if candidate.task.Spec.MemoryBytes > 0 && len(c.incoming) > 0 {
+		demand.End = min(demand.End, c.findVacancyEnd(candidate))
 	}
-	c.budget.RemoveProfile(h.profile)
+	c.budget.RemoveProfile(candidate.profile)
 	profile, found := c.budget.Fit(&demand, p.scratch.profile)
-	if p.scratch.profile = profile; found {
-		h.profile, h.isChanged, h.isDropped = slices.Clone(profile), true, false
+	p.scratch.profile = profile
+	if found {
+		candidate.profile = slices.Clone(profile)
+		candidate.isChanged = true
+		candidate.isDropped = false
 	}
-	c.budget.AddProfile(h.profile)
+	c.budget.AddProfile(candidate.profile)
 }
 
-// dropTasks takes the profile from running holders until none that can lose it is in an overcommit.
-func (c *cellPlan) dropTasks(group []*holder) {
+// dropTasks takes the profile from running candidates until none that can lose it is in an overcommit.
+func (c *cellPlan) dropTasks(group []*preemptionCandidate) {
 	for len(group) > 0 {
 		step, found := c.budget.FindOvercommit(c.now)
 		if !found {
 			return
 		}
 		excess := max(-step.Free().Power, -step.Free().Heat)
-		getLossPerWatt := func(h *holder) int64 {
-			return c.estimateLoss(h) / min(excess, h.task.Spec.Power)
+		getLossPerWatt := func(candidate *preemptionCandidate) int64 {
+			return c.estimateLoss(candidate) / min(excess, candidate.task.Spec.Power)
 		}
-		var victim *holder
-		for _, holder := range group {
-			if holder.canLose && !holder.isDropped && c.isInOvercommit(holder) && (victim == nil || cmp.Or(
-				cmp.Compare(holder.rank, victim.rank), cmp.Compare(holder.task.Spec.Priority, victim.task.Spec.Priority),
-				compareBools(holder.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
-				cmp.Compare(getLossPerWatt(holder), getLossPerWatt(victim))) < 0) {
-				victim = holder
+		var victim *preemptionCandidate
+		for _, candidate := range group {
+			if candidate.canLoseProfile && !candidate.isDropped && c.isInOvercommit(candidate) && (victim == nil || cmp.Or(
+				cmp.Compare(candidate.rank, victim.rank), cmp.Compare(candidate.task.Spec.Priority, victim.task.Spec.Priority),
+				compareBools(candidate.task.Spec.ForbidSuspension, victim.task.Spec.ForbidSuspension),
+				cmp.Compare(getLossPerWatt(candidate), getLossPerWatt(victim))) < 0) {
+				victim = candidate
 			}
 		}
 		if victim == nil {
 			return
 		}
-		c.dropHolder(victim, step.Start)
+		c.dropCandidate(victim, step.Start)
 	}
 }
 
-// dropHolder takes the profile from a running holder. One that can use the time
+// dropCandidate takes the profile from a running candidate. One that can use the time
 // until overcommitStart, to exit or to save its state, keeps that part.
-func (c *cellPlan) dropHolder(h *holder, overcommitStart int64) {
+func (c *cellPlan) dropCandidate(candidate *preemptionCandidate, overcommitStart int64) {
 	var profile []timeline.Grant
-	if h.rank == classOverrun || h.task.Spec.StopGracePeriod > 0 {
-		profile = truncateProfile(h.profile, max(overcommitStart, h.graceEnd))
+	if candidate.rank == classOverrun || candidate.task.Spec.StopGracePeriod > 0 {
+		profile = truncateProfile(candidate.profile, max(overcommitStart, candidate.graceEnd))
 	}
-	c.setProfile(h, profile)
-	h.isDropped = true
+	c.setProfile(candidate, profile)
+	candidate.isDropped = true
 }
 
 // truncateProfile returns a copy of the part of profile before end.
@@ -279,17 +287,17 @@ func truncateProfile(profile []timeline.Grant, end int64) []timeline.Grant {
 	return truncated
 }
 
-// estimateLoss returns the work that a running holder risks with its profile.
-// What it could not take to another cell counts twice, because fewer outcomes rescue it.
-func (c *cellPlan) estimateLoss(h *holder) int64 {
-	if h.isRelocatable {
+// estimateLoss returns the work that a running candidate risks with its profile.
+// What it could not take to another cell counts twice, because fewer outcomes preserve it.
+func (c *cellPlan) estimateLoss(candidate *preemptionCandidate) int64 {
+	if candidate.isRelocatable {
 		return relocationLoss
 	}
-	kind := interruptionMove
-	if h.task.Spec.Exec != nil && h.task.Spec.ForbidSuspension && h.graceEnd == 0 {
-		kind = interruptionFence
+	kind := lifecycle.InterruptionMove
+	if candidate.task.Spec.Exec != nil && candidate.task.Spec.ForbidSuspension && candidate.graceEnd == 0 {
+		kind = lifecycle.InterruptionFence
 	}
-	return 1 + ledger.EstimateWorkDone(h.task, c.now) + estimateLostWork(c.now, h.task, kind)
+	return 1 + ledger.EstimateWorkDone(candidate.task, c.now) + lifecycle.EstimateLostWork(c.now, candidate.task, kind)
 }
 
 func compareBools(a, b bool) int {
@@ -302,76 +310,72 @@ func compareBools(a, b bool) int {
 	return 1
 }
 
-// restoreHolder gives a changed holder its original profile if that fits again,
+// restoreCandidate gives a changed candidate its original profile if that fits again,
 // or else any profile if it has none, and counts what remains.
-func (c *cellPlan) restoreHolder(h *holder) {
-	c.budget.RemoveProfile(h.profile)
-	c.budget.AddProfile(h.original)
-	changed := h.profile
-	h.profile = h.original
-	if !c.isInOvercommit(h) {
-		h.isChanged = false
+func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
+	c.budget.RemoveProfile(candidate.profile)
+	c.budget.AddProfile(candidate.original)
+	changed := candidate.profile
+	candidate.profile = candidate.original
+	if !c.isInOvercommit(candidate) {
+		candidate.isChanged = false
 		return
 	}
-	c.setProfile(h, changed)
+	c.setProfile(candidate, changed)
 	c.changedCount++
-	if h.isDropped && h.rank != classOverrun {
-		c.refitHolder(h, 0)
+	if candidate.isDropped && candidate.rank != classOverrun {
+		c.refitCandidate(candidate, 0)
 	}
-	if h.isDropped {
-		c.countLoss(h, c.estimateLoss(h))
+	if candidate.isDropped {
+		c.countLoss(candidate, c.estimateLoss(candidate))
 	}
 }
 
-// countLoss adds the work that a holder loses to the draft's totals.
-func (c *cellPlan) countLoss(h *holder, work int64) {
+// countLoss adds the work that a candidate loses to the plan's totals.
+func (c *cellPlan) countLoss(candidate *preemptionCandidate, work int64) {
 	c.droppedWork += work
-	if !h.isRelocatable && (h.rank > classOverShare && c.rank != classCritical || h.rank == c.rank) {
+	if !candidate.isRelocatable && (candidate.rank > classOverShare && c.rank != classCritical || candidate.rank == c.rank) {
 		c.droppedPeerWork += work
 	}
 }
 
-// listRevisions returns the next revisions of the holders that the draft has changed.
+// listRevisions returns the next revisions of the candidates that the plan has changed.
 func (c *cellPlan) listRevisions(reason umbrav1.ReasonCode) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
-	for index := range c.holders {
-		if holder := &c.holders[index]; holder.isChanged {
-			tasks = append(tasks, c.reviseHolder(holder, reason))
+	for index := range c.candidates {
+		if candidate := &c.candidates[index]; candidate.isChanged {
+			tasks = append(tasks, c.reviseCandidate(candidate, reason))
 		}
 	}
 	return tasks
 }
 
-func (c *cellPlan) reviseHolder(h *holder, reason umbrav1.ReasonCode) *ledgerpb.Task {
-	if h.eviction != nil {
-		return c.reviseEvictedHolder(h, reason)
+func (c *cellPlan) reviseCandidate(candidate *preemptionCandidate, reason umbrav1.ReasonCode) *ledgerpb.Task {
+	if candidate.eviction != nil {
+		return c.reviseEvictedCandidate(candidate, reason)
 	}
-	if h.task.Cell != c.cell.name {
-		return withoutMove(h.task)
+	if candidate.task.Cell != c.cell.name {
+		return lifecycle.WithoutMove(candidate.task)
 	}
-	task := copyTask(h.task)
-	c.budget.RemoveProfile(h.profile)
-	why := findShortfall(&c.budget, h.original[0].Start, task).withReason(reason)
-	c.budget.AddProfile(h.profile)
+	task := lifecycle.CopyTask(candidate.task)
+	c.budget.RemoveProfile(candidate.profile)
+	cause := findShortfall(&c.budget, candidate.original[0].Start, task).WithReason(reason)
+	c.budget.AddProfile(candidate.profile)
 	switch {
-	case !h.isRunning || len(h.profile) == 0 && task.Spec.ForbidSuspension:
-		withdrawReservation(c.now, task)
+	case !candidate.isRunning || len(candidate.profile) == 0 && task.Spec.ForbidSuspension:
+		lifecycle.WithdrawReservation(c.now, task)
 	default:
-		replaceProfile(c.now, task, h.profile)
-		trimOverrun(task, ledger.EstimateWorkDone(task, Never))
-		if computeRemainingWork(c.now, task) == 0 {
+		lifecycle.ReplaceProfile(c.now, task, candidate.profile)
+		lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, Never))
+		if lifecycle.ComputeRemainingWork(c.now, task) == 0 {
 			// Only padding was left, and the exit report is on its way.
 			return task
 		}
-		if len(h.profile) == 0 && c.now >= computeExpiry(task) && c.now < computeLatestStart(task) {
+		if len(candidate.profile) == 0 && c.now >= lifecycle.ComputeExpiry(task) && c.now < lifecycle.ComputeLatestStart(task) {
 			// It is too late for a deferral. The next Tick moves the task or rejects it.
 			return task
 		}
 	}
-	if len(task.Reservation) == 0 && c.now >= computeExpiry(task) {
-		rejectTask(c.now, task, why)
-	} else {
-		decideWithCause(c.now, task, why)
-	}
+	lifecycle.DeferOrReject(c.now, task, cause)
 	return task
 }

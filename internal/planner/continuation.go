@@ -4,64 +4,61 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 const (
-	// A stranded task waits moveDelayFactor times the wire time of its state before
+	// A started task without a reservation waits moveDelayFactor times the wire time of its state before
 	// it moves, or its slack over moveDelayDivisor if that is less.
 	moveDelayFactor  = 10
 	moveDelayDivisor = 8
 )
 
-// maxWorkError is by how many milliseconds the ledger may underestimate a job's progress.
-const maxWorkError = 500
-
 // retryStartedTask tries to cover a started task on its own cell and then on
 // another. Once its reservation is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
-	task := copyTask(old)
-	if p.rejectHopeless(now, task) {
-		_ = p.commit(p.newTransaction(now, task))
+	task := lifecycle.CopyTask(old)
+	if p.rejectIfDeadlineUnreachable(now, task) {
+		_ = p.committer.CommitTasks(now, task)
 		return
 	}
-	if displaced, found := p.continueTask(now, task, p.chooseForce(now, task)); found {
-		_ = p.commit(p.newTransaction(now, append(displaced, task)...))
+	if displaced, found := p.continueTask(now, task, p.choosePreemptionLevel(now, task)); found {
+		_ = p.committer.CommitTasks(now, append(displaced, task)...)
 		return
 	}
-	// A silent cell may have finished the job, and its liveness decides what happens otherwise.
-	if !p.custodian.isConnected(task.Cell) || p.moveTask(now, old) {
+	// An unreachable cell may have finished the job, and its liveness decides what happens otherwise.
+	if !lifecycle.IsConnected(p.state, task.Cell) || p.moveTask(now, old) {
 		return
 	}
-	if getReservationEnd(task) > now {
+	if lifecycle.GetReservationEnd(task) > now {
 		p.prepareSuspension(now, old)
 		return
 	}
 	if !ledger.IsAccepting(task.Decision.Outcome) {
 		return
 	}
-	why := p.findObstacle(now, task, p.fleet.cells.Get(task.Cell), false)
-	replaceProfile(now, task, nil)
-	trimOverrun(task, task.WorkDone)
-	if task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || hasLostReservation(task)) {
-		fenceInstance(now, task)
-		task.Status, task.Cell = ledgerpb.Status_STATUS_PENDING, ""
+	cause := p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), false)
+	lifecycle.ReplaceProfile(now, task, nil)
+	lifecycle.TrimOverrun(task, task.WorkDone)
+	if task.Spec.ForbidSuspension && (ledger.IsOverrunning(task) || lifecycle.HasLostReservation(task)) {
+		lifecycle.ReleaseCell(now, task)
 	}
-	if now >= computeExpiry(task) {
-		p.rejectExpired(now, task, why)
+	if now >= lifecycle.ComputeExpiry(task) {
+		p.rejectExpired(now, task, cause)
 	} else {
-		decideWithCause(now, task, why)
+		lifecycle.DecideTask(now, task, cause)
 	}
-	_ = p.commit(p.newTransaction(now, task))
+	_ = p.committer.CommitTasks(now, task)
 }
 
 // prepareSuspension handles a started task whose reservation ends before its work. If it has yielded the rest and has
 // a stop signal, a move without a target lets it save its state in its last grace period, and so continue on any cell.
 func (p *Planner) prepareSuspension(now int64, task *ledgerpb.Task) {
-	retry := getReservationEnd(task)
-	if gracePeriod := task.Spec.StopGracePeriod; gracePeriod > 0 && hasLostReservation(task) && now >= p.custodian.moveRetryTimes[task.Id] {
+	retry := lifecycle.GetReservationEnd(task)
+	if gracePeriod := task.Spec.StopGracePeriod; gracePeriod > 0 && lifecycle.HasLostReservation(task) && now >= p.migrations.GetRetryTime(task.Id) {
 		if now < retry-gracePeriod {
 			retry -= gracePeriod
-		} else if p.custodian.startMove(now, task, placement{}, task.Decision.Reason) {
+		} else if p.migrations.StartMove(now, task, lifecycle.Placement{}, task.Decision.Reason) {
 			return
 		}
 	}
@@ -70,21 +67,21 @@ func (p *Planner) prepareSuspension(now int64, task *ledgerpb.Task) {
 	}
 }
 
-// rejectHopeless rejects task, a new record of a started task, if it is so far behind that it cannot
+// rejectIfDeadlineUnreachable rejects task, a new record of a started task, if it is so far behind that it cannot
 // finish at full power. A program keeps its reservation, because it may need less than its duration.
-func (p *Planner) rejectHopeless(now int64, task *ledgerpb.Task) bool {
-	neededTime, availableTime := computeRemainingWork(now, task)/task.Spec.Power, max(0, task.Spec.Deadline-now)
-	if task.Spec.Exec != nil || neededTime <= availableTime+maxWorkError || getReservationEnd(task) <= now || !p.custodian.isConnected(task.Cell) {
+func (p *Planner) rejectIfDeadlineUnreachable(now int64, task *ledgerpb.Task) bool {
+	neededTime, availableTime := lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power, max(0, task.Spec.Deadline-now)
+	if task.Spec.Exec != nil || neededTime <= availableTime+lifecycle.MaxWorkError || lifecycle.GetReservationEnd(task) <= now || !lifecycle.IsConnected(p.state, task.Cell) {
 		return false
 	}
-	p.rejectExpired(now, task, cause{umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime})
+	p.rejectExpired(now, task, lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime))
 	return true
 }
 
 // continueTask gives task, a new record of a started task that its reservation
 // no longer covers, a covering profile on its own cell if it can. It returns
-// the next revisions of the tasks that make room.
-func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*ledgerpb.Task, bool) {
+// the next revisions of the preempted tasks.
+func (p *Planner) continueTask(now int64, task *ledgerpb.Task, level preemptionLevel) ([]*ledgerpb.Task, bool) {
 	cell, owner := p.fleet.cells.Get(task.Cell), p.getTenant(task.Tenant)
 	if _, isBlocked := p.checkQuota(task, owner); isBlocked {
 		return nil, false
@@ -95,26 +92,26 @@ func (p *Planner) continueTask(now int64, task *ledgerpb.Task, limit force) ([]*
 	var displaced []*ledgerpb.Task
 	demand := p.newCellDemand(now, task, cell)
 	profile, found := p.fitProfile(now, task, cell, &demand)
-	if !found && limit == forceNone {
+	if !found && level == preemptNone {
 		return nil, false
 	}
 	if !found {
 		plan := p.newCellPlan(now, cell)
-		if !plan.makeRoom(task, now, p.classify(task, owner), limit) {
+		if !plan.planPreemption(task, now, p.classifyTask(task, owner), level) {
 			return nil, false
 		}
 		profile, displaced = plan.incoming, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
 	}
-	replaceProfile(now, task, profile)
-	p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+	lifecycle.ReplaceProfile(now, task, profile)
+	lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
 	return displaced, true
 }
 
-// moveTask starts to move a started task to a cell where it can finish, making
-// room there if necessary, in one transaction. It reports whether the move has begun.
+// moveTask starts to move a started task to a cell where it can finish, preempting
+// there if necessary, in one transaction. It reports whether the move has begun.
 func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	owner := p.getTenant(task.Tenant)
-	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.custodian.moveRetryTimes[task.Id] {
+	if _, isBlocked := p.checkQuota(task, owner); isBlocked || now < p.migrations.GetRetryTime(task.Id) {
 		return false
 	}
 	transferTime, moveAt := p.planTransfer(now, task)
@@ -124,16 +121,16 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 		return false
 	}
 	var displaced []*ledgerpb.Task
-	target, found := p.findPlacement(now, task, computeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
+	target, found := p.FindPlacement(now, task, lifecycle.ComputeNewInstanceWork(now, task), now+transferTime, p.listPreferredCells(task),
 		func(cell *ledger.Cell) bool { return cell.Record.Name == task.Cell })
-	for limit := forcePostpone; !found && limit <= p.chooseForce(now, task); limit++ {
-		if plan := p.findRoom(now, task, now+transferTime, p.classify(task, owner), limit); plan != nil {
-			target, found = placement{plan.cell.Cell, toSegments(plan.incoming)}, true
+	for level := preemptByDelay; !found && level <= p.choosePreemptionLevel(now, task); level++ {
+		if plan := p.findPreemptionPlan(now, task, now+transferTime, p.classifyTask(task, owner), level); plan != nil {
+			target, found = lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, true
 			displaced = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
 		}
 	}
 	return found && p.confirmMove(now, task, transferTime) &&
-		p.custodian.startMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, displaced...)
+		p.migrations.StartMove(now, task, target, umbrav1.ReasonCode_REASON_CODE_REBALANCED, displaced...)
 }
 
 // planTransfer returns how long the state of a started task would now take to
@@ -144,28 +141,27 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 	if !ledger.NeedsObject(task.Spec) {
 		return handoffTime, now
 	}
-	custodian := p.custodian
-	platform, byteCount := custodian.findPlatformOf(task.Cell), custodian.estimateMoveBytes(task)
-	queued, deferredAt := custodian.measurePipeline(now, platform), task.Decision.DecidedAt
-	wireTime := custodian.estimateTransferTime(task.Cell, byteCount)
-	moveAt = deferredAt + min(moveDelayFactor*wireTime, (computeLatestStart(task)-deferredAt)/moveDelayDivisor)
-	if queued.isFull(platform.getBackplaneRate()) {
+	byteCount := p.migrations.EstimateMoveBytes(task)
+	queued, deferredAt := p.migrations.MeasurePipeline(now, task.Cell), task.Decision.DecidedAt
+	wireTime := p.replicas.EstimateTransferTime(task.Cell, byteCount)
+	moveAt = deferredAt + min(moveDelayFactor*wireTime, (lifecycle.ComputeLatestStart(task)-deferredAt)/moveDelayDivisor)
+	if queued.IsFull() {
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
-	transferTime = handoffTime + custodian.estimateTransferTime(task.Cell, queued.byteCount+byteCount)
-	if ledger.IsOverrunning(task) && !hasLostReservation(task) {
-		moveAt = max(moveAt, max(deferredAt, getReservationEnd(task))+overrunMoveDelay)
-	} else if getGracePeriod(now, task) > 0 && !queued.isFull(platform.getBackplaneRate()) {
+	transferTime = handoffTime + p.replicas.EstimateTransferTime(task.Cell, queued.ByteCount+byteCount)
+	if ledger.IsOverrunning(task) && !lifecycle.HasLostReservation(task) {
+		moveAt = max(moveAt, max(deferredAt, lifecycle.GetReservationEnd(task))+overrunMoveDelay)
+	} else if lifecycle.GetGracePeriod(now, task) > 0 && !queued.IsFull() {
 		// Once it is suspended, the job can no longer save its state.
 		return transferTime, now
 	}
-	return transferTime, max(moveAt, computeWaitEnd(now, task, transferTime))
+	return transferTime, max(moveAt, lifecycle.ComputeWaitEnd(now, task, transferTime))
 }
 
 // pullTask starts to move a started task that its reservation does not cover to
 // cell, if it can finish in the load that is free there. It reports whether the move has begun.
 func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
-	if task.Cell == cell.name || !p.custodian.isConnected(task.Cell) || now < p.custodian.moveRetryTimes[task.Id] {
+	if task.Cell == cell.name || !lifecycle.IsConnected(p.state, task.Cell) || now < p.migrations.GetRetryTime(task.Id) {
 		return false
 	}
 	transferTime, moveAt := p.planTransfer(now, task)
@@ -176,18 +172,40 @@ func (p *Planner) pullTask(now int64, task *ledgerpb.Task, cell *cellEntry) bool
 	demand.Start, demand.LatestStart = now+transferTime, now+transferTime
 	profile, found := p.fitProfile(now, task, cell, &demand)
 	return found && p.confirmMove(now, task, transferTime) &&
-		p.custodian.startMove(now, task, placement{cell.Cell, toSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
+		p.migrations.StartMove(now, task, lifecycle.Placement{Cell: cell.Cell, Profile: lifecycle.ToSegments(profile)}, umbrav1.ReasonCode_REASON_CODE_REBALANCED)
 }
 
-// chooseForce returns how far a started task may go to be covered again. One that is
-// not large evicts nothing while it has time to wait for a cell to pull it. Making room
+// choosePreemptionLevel returns how far a started task may go to be covered again. One that is
+// not large evicts nothing while it has time to wait for a cell to pull it. Preemption
 // reads whole cells, so a planner that is late does it only for critical tasks.
-func (p *Planner) chooseForce(now int64, task *ledgerpb.Task) force {
+func (p *Planner) choosePreemptionLevel(now int64, task *ledgerpb.Task) preemptionLevel {
 	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && p.backlog.isLate(now) {
-		return forceNone
+		return preemptNone
 	}
-	if now+minRetryDelay < computeExpiry(task) && !p.fleet.isLarge(task.Spec) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
-		return forceRelocate
+	if now+minRetryDelay < lifecycle.ComputeExpiry(task) && !p.fleet.isLarge(task.Spec) && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		return preemptByRelocation
 	}
-	return forceEvict
+	return preemptByEviction
+}
+
+// moveConfirmationDelay is for how many milliseconds a target must stay available before a move
+// that loses work begins. It exceeds the time by which the cells of one cut regain their limits apart.
+const moveConfirmationDelay = 5_000
+
+// confirmMove reports whether a waiter that has found a target may move now. When a cut ends, another
+// cell often regains its limit first, so a move that loses work begins only if a later search succeeds too.
+func (p *Planner) confirmMove(now int64, task *ledgerpb.Task, transferTime int64) bool {
+	delay := min(moveConfirmationDelay, lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove)/task.Spec.Power)
+	if delay == 0 || now+delay+transferTime+lifecycle.RejectionMargin >= lifecycle.ComputeLatestHandoff(now, task) {
+		return true
+	}
+	w := p.backlog.waiters[task.Id]
+	if now > w.moveConfirmedAt+moveConfirmationDelay {
+		w.moveConfirmedAt = now + delay
+	}
+	if now >= w.moveConfirmedAt {
+		return true
+	}
+	p.setRetry(w, min(w.retry, w.moveConfirmedAt))
+	return false
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestStrandedJobTakesFreedLoadBeforeWaitingTasks(t *testing.T) {
@@ -57,14 +58,14 @@ func TestJobWithLargeStateIsNotRelocated(t *testing.T) {
 // A profile that left the job uncovered would be extended and sped up in turn, without end.
 func TestSpeedupOfAStagingJobStillCoversIt(t *testing.T) {
 	s := newTestShard(t, 1, 1)
-	task := copyTask(s.submit("a", 100, minute, hour))
+	task := lifecycle.CopyTask(s.submit("a", 100, minute, hour))
 	task.WorkTime = s.now + 10*second
 	task.Reservation = []*pb.Segment{{Start: task.WorkTime, End: task.WorkTime + minute, Power: 100 * watt}}
 	cell := s.planner.fleet.cells.Get("p0-c0")
 
 	demand := s.planner.newCellDemand(s.now, task, cell)
 	profile, _ := cell.Timeline.Fit(&demand, nil)
-	replaceProfile(s.now, task, profile)
+	lifecycle.ReplaceProfile(s.now, task, profile)
 
-	expectEqual(t, "uncovered work", computeUncoveredWork(task), 0)
+	expectEqual(t, "uncovered work", lifecycle.ComputeUncoveredWork(task), 0)
 }

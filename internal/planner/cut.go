@@ -9,15 +9,15 @@ import (
 // commitLimits commits record, the next record of cell, together with the shedding
 // that its limits force. cell is nil if it is new.
 func (p *Planner) commitLimits(now int64, cell *cellEntry, record *ledgerpb.Cell) error {
-	transaction := p.newTransaction(now)
+	transaction := p.committer.NewTransaction(now)
 	transaction.Cells = []*ledgerpb.Cell{record}
 	if cell == nil || cell.TaskCount() == 0 {
-		return p.commit(transaction)
+		return p.committer.Commit(transaction)
 	}
 	if limits := ledger.ComputeCustomerLimits(record); !cell.Timeline.FitsLimits(limits, now) {
 		plan := p.newCellPlanOf(now, cell, p.state.PeekCellTasks(cell.Cell))
-		plan.shedTo(limits)
+		plan.shedToLimits(limits)
 		transaction.Tasks = plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED)
 	}
-	return p.commit(transaction)
+	return p.committer.Commit(transaction)
 }

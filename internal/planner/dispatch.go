@@ -8,6 +8,8 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -20,11 +22,11 @@ const (
 	maxChangesPerPass = 64
 	// maxDueVisits bounds the cells that one Tick ranks again because time has passed.
 	maxDueVisits = 256
-	// While the planner's effort is at busyEffortRate, each unit that a fill spends in vain
+	// While the planner's cost is at busyCostRate, each unit that a fill spends in vain
 	// delays the cell's next fill by a millisecond. An idle planner so tries at every change, and a busy one seldom.
 	maxFillDelay = 500
-	// usefulEffort is how much effort each transaction of a fill justifies.
-	usefulEffort = 4 * commitEffort
+	// usefulCost is how much cost each transaction of a fill justifies.
+	usefulCost = 4 * commit.RecordCost
 	// minSpeedup is the least milliseconds by which a new profile must finish earlier.
 	minSpeedup = 400
 	// heatDelayFactor times its duration is how much less urgent each heat class makes a task on a hot cell.
@@ -34,14 +36,10 @@ const (
 // visitCells visits the cells that have changed, and those whose free load has changed with time.
 func (p *Planner) visitCells(now int64) {
 	fleet := &p.fleet
-	for count := 0; count < maxDueVisits && len(fleet.visits.items) > 0 && fleet.visits.items[0].key <= now; count++ {
-		cell := fleet.visits.items[0].cell
-		fleet.visits.remove(cell)
-		fleet.markChanged(cell)
-	}
+	fleet.markDueCells(now)
 	fleet.rankCells(now)
 	visitedCount := 0
-	for ; visitedCount < len(fleet.changed) && p.hasEffortLeft(); visitedCount++ {
+	for ; visitedCount < len(fleet.changed) && p.committer.IsWithinCostLimit(); visitedCount++ {
 		fleet.prefetchCells(fleet.changed, visitedCount, 0)
 		if cell := fleet.changed[visitedCount]; !cell.isRemoved {
 			if !p.visitCell(now, cell) {
@@ -49,7 +47,7 @@ func (p *Planner) visitCells(now int64) {
 			}
 			// The visit's own transactions need no further visit.
 			cell.isChanged = false
-			fleet.visits.lowerKey(cell, p.findNextVisitTime(now, cell))
+			fleet.scheduleVisit(cell, p.findNextVisitTime(now, cell))
 		}
 	}
 	fleet.changed = slices.Delete(fleet.changed, 0, visitedCount)
@@ -57,7 +55,7 @@ func (p *Planner) visitCells(now int64) {
 
 // visitCell returns false if the visit must continue in the next Tick.
 func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
-	p.effort++
+	p.committer.AddCost(1)
 	if now >= p.findStalenessTime(cell) {
 		p.fallBackToSafeLimits(now, cell)
 	}
@@ -69,26 +67,26 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	}
 	if now >= cell.sweptAt+exitTimeout/2 {
 		cell.sweptAt = now
-		p.failSilentTasks(now, cell)
+		p.failUnreportedTasks(now, cell)
 	}
 	if !cell.isSchedulable {
-		p.revokeBookings(now, cell)
+		p.revokeAdvanceReservations(now, cell)
 		p.relocateStorageReservations(now, cell)
 		return true
 	}
 	if now < cell.nextFillAt {
-		p.fleet.visits.lowerKey(cell, cell.nextFillAt)
+		p.fleet.scheduleVisit(cell, cell.nextFillAt)
 		return true
 	}
-	effort, sequence := p.getEffort(), p.state.Sequence()
+	cost, sequence := p.committer.GetCost(), p.state.Sequence()
 	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell, tierWithinShare) || !p.fillCell(now, cell, tierOverShare) {
 		return false
 	}
 	if len(cell.slowedIDs) > 0 {
 		p.resumeOverruns(now, cell)
 	}
-	wastedEffort := p.getEffort() - effort - usefulEffort*int64(p.state.Sequence()-sequence)
-	cell.nextFillAt = now + min(wastedEffort*p.effortRate.perMillisecond/busyEffortRate, maxFillDelay)
+	wastedCost := p.committer.GetCost() - cost - usefulCost*int64(p.state.Sequence()-sequence)
+	cell.nextFillAt = now + min(wastedCost*p.costRate.perMillisecond/busyCostRate, maxFillDelay)
 	return true
 }
 
@@ -114,16 +112,16 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 	return max(next, now+1)
 }
 
-// revokeBookings returns the future reservations on a cell that can start nothing to the waitlist.
-func (p *Planner) revokeBookings(now int64, cell *cellEntry) {
+// revokeAdvanceReservations returns the future reservations on a cell that can start nothing to the waitlist.
+func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 	if cell.TaskCount() == cell.JobCount {
 		return
 	}
 	for _, old := range slices.Collect(cell.Tasks()) {
-		if isBooked(old) {
-			task := copyTask(old)
-			p.revokeReservation(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
-			_ = p.commit(p.newTransaction(now, task))
+		if ledger.HasAdvanceReservation(old) {
+			task := lifecycle.CopyTask(old)
+			p.revokeReservation(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL})
+			_ = p.committer.CommitTasks(now, task)
 		}
 	}
 }
@@ -134,12 +132,12 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 	changeCount := 0
 	var slowed []*ledgerpb.Task
 	for _, id := range cell.slowedIDs {
-		if task := p.state.Task(id); task.Move == nil && computeRemainingWork(now, task) > 0 && !ledger.IsOverrunning(task) {
+		if task := p.state.Task(id); task.Move == nil && lifecycle.ComputeRemainingWork(now, task) > 0 && !ledger.IsOverrunning(task) {
 			slowed = append(slowed, task)
 		}
 	}
 	for _, old := range slowed {
-		isCovered := computeUncoveredWork(old) == 0
+		isCovered := lifecycle.ComputeUncoveredWork(old) == 0
 		end := int64(Never)
 		if isCovered {
 			var power int64
@@ -149,7 +147,7 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 			if power == old.Spec.Power || power+cell.Timeline.At(now).Free().Power < max(old.Spec.MinPower, power+old.Spec.Power/8) {
 				continue
 			}
-			end = getReservationEnd(old) - minSpeedup
+			end = lifecycle.GetReservationEnd(old) - minSpeedup
 		} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
 			continue
 		}
@@ -159,14 +157,15 @@ func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
 		if !found {
 			continue
 		}
-		task := copyTask(old)
-		replaceProfile(now, task, profile)
+		task := lifecycle.CopyTask(old)
+		lifecycle.ReplaceProfile(now, task, profile)
 		// A profile that only finishes earlier keeps the decision, until no change is left to report.
 		if isAsRequested := isAsRequested(now, task, profile); isAsRequested || !isCovered {
-			decideWithCause(now, task, p.findObstacle(now, old, cell, isAsRequested))
+			lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested))
 		}
-		if p.commit(p.newTransaction(now, task)) == nil {
-			if changeCount++; changeCount == maxChangesPerPass {
+		if p.committer.CommitTasks(now, task) == nil {
+			changeCount++
+			if changeCount == maxChangesPerPass {
 				return false
 			}
 		}
@@ -181,8 +180,8 @@ type queueCursor struct {
 	missCount int
 }
 
-// advance moves the cursor to the next waiter whose lowest load fits in free, and reports whether one is near.
-func (c *queueCursor) advance(free timeline.Load) bool {
+// advanceToFit moves the cursor to the next waiter whose lowest load fits in free, and reports whether one is near.
+func (c *queueCursor) advanceToFit(free timeline.Load) bool {
 	found, skipCount := false, 0
 	c.queue.Ascend(queueItem{key: c.head.key, id: c.head.id + 1}, func(item queueItem) bool {
 		c.head, found = item, item.waiter.minLoad.FitsIn(free)
@@ -194,7 +193,7 @@ func (c *queueCursor) advance(free timeline.Load) bool {
 
 // computeScore returns the slack of the cursor's waiter for each unit of power;
 // the lowest score starts first. Dividing by power gives a large free load to a
-// large task, because small ones find room anywhere. Where heat is scarcer than
+// large task, because small ones find capacity anywhere. Where heat is scarcer than
 // power, a task with more heat counts as less urgent.
 func (c *queueCursor) computeScore(now int64, free timeline.Load) int64 {
 	w, slack := c.head.waiter, c.head.key-now
@@ -222,15 +221,15 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 	for _, pool := range []*pool{cell.platform, p.fleet.all} {
 		for size := 0; free.Power > 0 && size <= getSizeClass(free.Power); size++ {
 			for _, queue := range pool.queues.byClass[source][size] {
-				if cursor := (queueCursor{queue: queue, head: queueItem{key: -Never}}); queue != nil && cursor.advance(free) {
+				if cursor := (queueCursor{queue: queue, head: queueItem{key: -Never}}); queue != nil && cursor.advanceToFit(free) {
 					cursors = append(cursors, cursor)
 				}
 			}
 		}
 	}
 	p.scratch.cursors = cursors
-	p.effort += int64(len(cursors))
-	for changeCount := 0; len(cursors) > 0; p.effort++ {
+	p.committer.AddCost(int64(len(cursors)))
+	for changeCount := 0; len(cursors) > 0; p.committer.AddCost(1) {
 		if changeCount == maxChangesPerPass {
 			return false
 		}
@@ -248,7 +247,7 @@ func (p *Planner) fillCell(now int64, cell *cellEntry, source tier) bool {
 				cursor.missCount++
 			}
 		}
-		if cursor.missCount == maxMissesPerQueue || !cursor.advance(free) {
+		if cursor.missCount == maxMissesPerQueue || !cursor.advanceToFit(free) {
 			cursors = slices.Delete(cursors, first, first+1)
 		}
 	}
@@ -261,7 +260,7 @@ func (p *Planner) demoteWaiter(w *waiter, task *ledgerpb.Task) bool {
 	if target <= w.tier {
 		return false
 	}
-	p.effort++
+	p.committer.AddCost(1)
 	p.setTier(w, task, target)
 	return true
 }
@@ -276,8 +275,8 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	}
 	demand := p.newCellDemand(now, old, cell)
 	demand.LatestStart = now
-	if isBooked(old) {
-		demand.End = min(demand.End, getReservationEnd(old))
+	if ledger.HasAdvanceReservation(old) {
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
 	}
 	profile, found := p.fitProfile(now, old, cell, &demand)
 	if !found {
@@ -286,9 +285,9 @@ func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bo
 	if _, isBlocked := p.checkHost(old, cell); isBlocked {
 		return false
 	}
-	task := copyTask(old)
-	why := p.findObstacle(now, old, cell, isAsRequested(now, old, profile))
+	task := lifecycle.CopyTask(old)
+	cause := p.findBlockingCause(now, old, cell, isAsRequested(now, old, profile))
 	p.assignProfile(now, task, cell, profile)
-	decideWithCause(now, task, why)
-	return p.commit(p.newTransaction(now, task)) == nil
+	lifecycle.DecideTask(now, task, cause)
+	return p.committer.CommitTasks(now, task) == nil
 }

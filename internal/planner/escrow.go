@@ -6,6 +6,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
 // A quota limits a tenant in the whole cluster, and a shard enforces its share.
@@ -14,11 +15,14 @@ import (
 const (
 	// maxListedShortfalls bounds the listed tenants that have no shares.
 	maxListedShortfalls = 256
-	// maxListedShareholders keeps the tenants that have used up their totals from crowding out the others.
-	maxListedShareholders = 32
+	// maxListedTenantsWithShares keeps the tenants that have used up their totals from displacing the others.
+	maxListedTenantsWithShares = 32
 	// shortfallLifetime is for how many milliseconds a refused request counts as waiting.
 	shortfallLifetime = 10_000
 )
+
+// DefaultStorageQuota bounds the bytes of one tenant's artifacts.
+const DefaultStorageQuota = 1 << 40
 
 // NoTasks is a share of no live tasks, since 0 selects the default. The other
 // limits need no such value: their least share, 1, is too small to use.
@@ -84,34 +88,34 @@ func (p *Planner) getRecentShortfall(name string) shortfall {
 // ListShortTenants returns tenants that this shard's share has held back. One without shares of its
 // own is listed until it gets them. Any other is listed once, or while a refusal counts as waiting.
 func (p *Planner) ListShortTenants() (names []string) {
-	var shareholders []string
+	var tenantsWithShares []string
 	p.shortfalls.Scan(func(name string, _ shortfall) bool {
 		if p.state.Quota(name).GetTotal() == nil {
 			names = append(names, name)
 		} else {
-			shareholders = append(shareholders, name)
+			tenantsWithShares = append(tenantsWithShares, name)
 		}
 		return len(names) < maxListedShortfalls
 	})
-	for _, name := range shareholders {
+	for _, name := range tenantsWithShares {
 		if recent := p.getRecentShortfall(name); recent.storageBytes+recent.taskCount == 0 {
 			p.shortfalls.Delete(name)
 		}
 	}
-	return append(names, shareholders[:min(len(shareholders), maxListedShareholders)]...)
+	return append(names, tenantsWithShares[:min(len(tenantsWithShares), maxListedTenantsWithShares)]...)
 }
 
-// checkStorageQuota returns the refusal of an artifact that exceeds this shard's share, or nil.
-func (p *Planner) checkStorageQuota(name string, usedBytes, sizeBytes int64) *ledgerpb.Result {
+// CheckStorageQuota returns the refusal of an artifact that exceeds this shard's share, or nil.
+func (p *Planner) CheckStorageQuota(name string, usedBytes, sizeBytes int64) *ledgerpb.Result {
 	total := p.getTotalQuota(name).StorageBytes
 	switch share := cmp.Or(p.state.Quota(name).GetStorageBytes(), ComputeEvenShare(total, p.state.Policy())); {
 	case usedBytes+sizeBytes <= share:
 		return nil
 	case usedBytes+sizeBytes > total:
-		return refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "size_bytes=%d exceeds the storage quota: %d of %d bytes are used", sizeBytes, usedBytes, total)
 	default:
 		p.noteShortfall(name, shortfall{storageBytes: sizeBytes})
-		return refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "size_bytes=%d exceeds this shard's share of the storage quota: %d of %d bytes are used; the share grows if other shards have unused quota",
 			sizeBytes, usedBytes, share)
 	}
 }

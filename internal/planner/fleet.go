@@ -3,6 +3,8 @@ package planner
 import (
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
@@ -37,7 +39,7 @@ type fleet struct {
 	platforms map[string]*pool
 	// unranked and changed list the cells with isUnranked and isChanged.
 	unranked, changed []*cellEntry
-	visits            cellHeap
+	visits            *btree.BTreeG[scheduledVisit]
 	// capacity sums the customers' present limits on the schedulable cells.
 	capacity timeline.Load
 	// requestedLoad sums the live tasks. pinnedPowers divides the power of the pinned ones among their platforms, existing or not.
@@ -45,8 +47,8 @@ type fleet struct {
 	pinnedPowers     map[string]int64
 	totalPinnedPower int64
 	// liveBySize counts the live tasks by the size class of their power.
-	liveBySize [sizeClassCount]int
-	burst      burst
+	liveBySize     [sizeClassCount]int
+	placementBatch placementBatch
 	// sampleCount numbers the calls of sampleCells.
 	sampleCount  uint64
 	prefetchSink prefetch.Sink
@@ -73,9 +75,9 @@ type cellEntry struct {
 	validUntil    int64
 	isSchedulable bool
 	positions     [levelCount]position
-	heapKey       int64
-	heapIndex     int32
-	isRemoved     bool
+	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.
+	nextVisitAt int64
+	isRemoved   bool
 	// countedLimit is the cell's term of fleet.capacity.
 	countedLimit  timeline.Load
 	criticalPower int64
@@ -111,6 +113,7 @@ type taskFields struct {
 func newFleet() fleet {
 	return fleet{
 		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}},
+		visits:       btree.NewBTreeGOptions(scheduledVisit.precedes, btree.Options{NoLocks: true}),
 		platforms:    map[string]*pool{},
 		pinnedPowers: map[string]int64{},
 	}
@@ -130,7 +133,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	record := cell.Record
 	entry := f.cells.Get(record.Name)
 	if entry == nil {
-		entry = &cellEntry{Cell: cell, name: cell.Name, taskFields: taskFields{platform: f.getOrAddPlatform(record.Platform)}, heapIndex: -1}
+		entry = &cellEntry{Cell: cell, name: cell.Name, taskFields: taskFields{platform: f.getOrAddPlatform(record.Platform)}, nextVisitAt: Never}
 		f.cells.Put(cell.Name, entry)
 		f.all.members = append(f.all.members, entry)
 		entry.ordinal = len(entry.platform.members)
@@ -144,7 +147,9 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
 	}
 	entry.nextFillAt = 0
-	entry.isSchedulable, entry.validUntil, entry.nextLimitAt = ledger.IsSchedulable(record), getValidity(record), 0
+	entry.isSchedulable = ledger.IsSchedulable(record)
+	entry.validUntil = getValidity(record)
+	entry.nextLimitAt = 0
 	entry.unobservedRiseAt = findUnobservedRise(record)
 	entry.cut.observe(now, old, record)
 	f.markChanged(entry)
@@ -155,7 +160,7 @@ func (f *fleet) removeCell(name string) {
 	f.cells.Delete(name)
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
-	f.visits.remove(entry)
+	f.cancelVisit(entry)
 	for _, pool := range []*pool{f.all, entry.platform} {
 		pool.members = slices.DeleteFunc(pool.members, func(member *cellEntry) bool { return member == entry })
 		pool.byFreeLoad.remove(entry)
@@ -181,7 +186,7 @@ func (f *fleet) replaceTask(old, task *ledgerpb.Task) {
 // absorbExit reports whether the end of task needs neither a visit nor a new rank of its cell: in a
 // large fleet, the cell is busy, nothing waits for it, and its rank is still about a bucket from exact.
 func (f *fleet) absorbExit(task *ledgerpb.Task) bool {
-	if len(f.all.members) < minBurstCellCount || !ledger.IsStarted(task) || task.Move != nil || f.all.queues.hasWaiters() {
+	if len(f.all.members) < minBatchingCellCount || !ledger.IsStarted(task) || task.Move != nil || f.all.queues.hasWaiters() {
 		return false
 	}
 	cell := f.cells.Get(task.Cell)
@@ -293,16 +298,6 @@ func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
 	cell.countedLimit = limit
 }
 
-func (f *fleet) getNextVisitTime() int64 {
-	switch {
-	case len(f.changed) > 0:
-		return 0
-	case len(f.visits.items) > 0:
-		return f.visits.items[0].key
-	}
-	return Never
-}
-
 // getLargeSizeClass returns the lowest size class whose tasks need more than a quarter of the median cell.
 func (f *fleet) getLargeSizeClass() int {
 	return min(getSizeClass(f.all.ratings.getMedianPower()/4)+1, sizeClassCount)
@@ -317,7 +312,8 @@ func (f *fleet) hasLargeTasks() bool {
 	largeSizeClass := f.getLargeSizeClass()
 	var total, large int
 	for size, count := range f.liveBySize {
-		if total += count << size; size >= largeSizeClass {
+		total += count << size
+		if size >= largeSizeClass {
 			large += count << size
 		}
 	}

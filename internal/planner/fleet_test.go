@@ -10,7 +10,7 @@ import (
 
 func TestExitsKeepTheRankWithinItsTolerance(t *testing.T) {
 	const taskCount = 100
-	s := newTestShard(t, minBurstCellCount/16, 16)
+	s := newTestShard(t, minBatchingCellCount/16, 16)
 	s.submitMany("a", taskCount, 15, hour, 2*hour, onCell("p0-c0"))
 	cell, skippedCount := s.planner.fleet.cells.Get("p0-c0"), 0
 
@@ -36,7 +36,7 @@ func TestExitsKeepTheRankWithinItsTolerance(t *testing.T) {
 }
 
 func TestSmallExitStartsAWaiterInALargeFleet(t *testing.T) {
-	s := newTestShard(t, minBurstCellCount, 1)
+	s := newTestShard(t, minBatchingCellCount, 1)
 	for index := range 100 {
 		s.submit(fmt.Sprint("a", index), 10, hour, 2*hour, withHeat(1), onPlatform("p0"))
 	}

@@ -8,6 +8,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 const (
@@ -108,7 +109,7 @@ func (s *testShard) advance(duration int64) {
 			}
 		}
 		for _, task := range s.state.Tasks() {
-			if !s.hasManualExits && !s.silentCells[task.Cell] && ledger.IsStarted(task) && computeRemainingWork(s.now, task) == 0 {
+			if !s.hasManualExits && !s.silentCells[task.Cell] && ledger.IsStarted(task) && lifecycle.ComputeRemainingWork(s.now, task) == 0 {
 				s.tryCommand(newExitCommand(task, &pb.ExitReport{WorkDone: ledger.ComputeTotalWork(task)}))
 			}
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -110,10 +112,10 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		record := &ledgerpb.Cell{Name: publication.Cell, Platform: publication.Platform}
 		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
-			record = copyCell(cell.Record)
+			record = lifecycle.CopyCell(cell.Record)
 		}
 		if record.Platform != publication.Platform {
-			result = refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
+			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
 				record.Name, record.Platform, publication.Platform)
 			continue
 		}
@@ -131,7 +133,7 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 			record.Limits = cell.dampLimits(now, record.Limits, record.Telemetry)
 		}
 		if err := p.commitLimits(now, cell, record); err != nil {
-			result = refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
 		}
 	}
 	return result
@@ -203,7 +205,7 @@ func appendLimit(limits []*ledgerpb.LimitStep, start int64, limit timeline.Load)
 }
 
 // getValidity returns when the cell's telemetry becomes stale, or Never. A cell
-// that is not connected gets no new work and would not hear of any shedding, so
+// that is not connected gets no new work and would not receive any shedding, so
 // it keeps its limits until it returns.
 func getValidity(cell *ledgerpb.Cell) int64 {
 	if cell.TelemetryStale || cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
@@ -220,7 +222,7 @@ func (p *Planner) findStalenessTime(cell *cellEntry) int64 {
 // fallBackToSafeLimits caps the limits of a cell with stale telemetry at their
 // present value and at fallbackPercent of the rated ones. Forecast cuts remain.
 func (p *Planner) fallBackToSafeLimits(now int64, cell *cellEntry) {
-	record := copyCell(cell.Record)
+	record := lifecycle.CopyCell(cell.Record)
 	telemetry, ceiling := record.Telemetry, findLimit(record.Limits, now)
 	ceiling.Power = min(ceiling.Power, max(telemetry.RatedPower, telemetry.PowerLimit)/100*fallbackPercent)
 	ceiling.Heat = min(ceiling.Heat, max(telemetry.RatedHeat, telemetry.HeatLimit)/100*fallbackPercent)

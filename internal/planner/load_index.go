@@ -60,7 +60,8 @@ func (x *loadIndex) remove(cell *cellEntry) {
 	cells[current.index] = cells[last]
 	cells[last].positions[x.level].index = current.index
 	cell.positions[x.level] = position{}
-	if x.buckets[current.bucket] = cells[:last]; last == 0 {
+	x.buckets[current.bucket] = cells[:last]
+	if last == 0 {
 		x.occupied[current.bucket/64] &^= 1 << (current.bucket % 64)
 	}
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 const (
@@ -15,40 +16,40 @@ const (
 	finishMarginFactor = 3
 )
 
-// These are indexed by getDataClass.
+// These are indexed by GetDataClass.
 var (
-	// exitConcurrency tasks of a burst lengthen its delay by the 90th percentile of a single exit's.
+	// exitConcurrency tasks of a batch lengthen its delay by the 90th percentile of a single exit's.
 	exitConcurrency = [2]int64{256, 96}
-	// minBurstDelays are the least such percentiles that are assumed, because a
+	// minBatchDelays are the least such percentiles that are assumed, because a
 	// short delay at a low rate says nothing about the rate that the cluster sustains.
-	minBurstDelays = [2]delayEstimate{25_000, 40_000}
+	minBatchDelays = [2]delayEstimate{25_000, 40_000}
 )
 
-// One in smallerTaskDivisor of a burst's smaller tasks is expected to be still queued when a larger one exits.
+// One in smallerTaskDivisor of a batch's smaller tasks is expected to be still queued when a larger one exits.
 const smallerTaskDivisor = 4
 
 // margins adapts the time that a plan leaves unused to the delays that the shard observes.
 //
 // A job starts later than its profile, which the padding covers. Its exit commits
 // later than it ends, which the finish margin covers. Postponed jobs end just
-// before their deadline, so those that share a deadline exit in a burst, whose
+// before their deadline, so those that share a deadline exit in a batch, whose
 // queueing no earlier observation shows. The finish margin therefore grows with
 // their number. Mainly tasks of at least the same size count: the many small
 // ones finish first, and the few large ones, whose margin costs the most, last.
 type margins struct {
-	// The delays are indexed by getDataClass.
+	// The delays are indexed by GetDataClass.
 	startDelays, exitDelays [2]delayEstimate
-	// burstSizes counts the contended tasks by size class.
-	burstSizes map[burstKey]*[sizeClassCount]int32
+	// exitBatchSizes counts the contended tasks by size class.
+	exitBatchSizes map[exitBatchKey]*[sizeClassCount]int32
 }
 
-func newMargins() margins { return margins{burstSizes: map[burstKey]*[sizeClassCount]int32{}} }
+func newMargins() margins { return margins{exitBatchSizes: map[exitBatchKey]*[sizeClassCount]int32{}} }
 
-// burstKey packs a deadline's second and a data class, because a map hashes an integer fastest.
-type burstKey int64
+// exitBatchKey packs a deadline's second and a data class, because a map hashes an integer fastest.
+type exitBatchKey int64
 
-func makeBurstKey(spec *ledgerpb.Spec, dataClass int) burstKey {
-	return burstKey(spec.Deadline/1000*2 + int64(dataClass))
+func makeExitBatchKey(spec *ledgerpb.Spec, dataClass int) exitBatchKey {
+	return exitBatchKey(spec.Deadline/1000*2 + int64(dataClass))
 }
 
 // delayEstimate follows the 90th percentile of a delay, in microseconds. A sample
@@ -69,14 +70,6 @@ func (e delayEstimate) scale(numerator, denominator int64) int64 {
 	return int64(e) * numerator / denominator / 1000
 }
 
-// getDataClass returns 1 for a job whose state or result is replicated, and otherwise 0.
-func getDataClass(spec *ledgerpb.Spec) int {
-	if ledger.NeedsObject(spec) {
-		return 1
-	}
-	return 0
-}
-
 // isContended reports whether task, which may be nil, has had to wait or to yield, and so may end near its deadline.
 func isContended(task *ledgerpb.Task) bool {
 	return task != nil && (task.Decision.Version > 1 || !ledger.IsStarted(task))
@@ -93,49 +86,49 @@ func (m *margins) replaceTask(old, task *ledgerpb.Task) {
 }
 
 func (m *margins) countTask(spec *ledgerpb.Spec, sign int32) {
-	key := makeBurstKey(spec, getDataClass(spec))
-	counts := m.burstSizes[key]
+	key := makeExitBatchKey(spec, lifecycle.GetDataClass(spec))
+	counts := m.exitBatchSizes[key]
 	if counts == nil {
 		counts = new([sizeClassCount]int32)
-		m.burstSizes[key] = counts
+		m.exitBatchSizes[key] = counts
 	}
 	if counts[getSizeClass(spec.Power)] += sign; *counts == [sizeClassCount]int32{} {
-		delete(m.burstSizes, key)
+		delete(m.exitBatchSizes, key)
 	}
 }
 
 // observeExit samples the delays of a started task whose exit is being committed.
 func (m *margins) observeExit(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) {
 	if report.ExitedAt > 0 {
-		m.exitDelays[getDataClass(task.Spec)].observe(now - report.ExitedAt)
-		m.startDelays[getDataClass(task.Spec)].observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
+		m.exitDelays[lifecycle.GetDataClass(task.Spec)].observe(now - report.ExitedAt)
+		m.startDelays[lifecycle.GetDataClass(task.Spec)].observe((ledger.EstimateWorkDone(task, report.ExitedAt) - report.WorkDone) / task.Spec.Power)
 	}
 }
 
-// getExtraPadding returns the milliseconds of padding that a profile needs beyond profilePadding.
+// getExtraPadding returns the milliseconds of padding that a profile needs beyond ProfilePadding.
 func (m *margins) getExtraPadding(spec *ledgerpb.Spec) int64 {
-	return max(0, m.startDelays[getDataClass(spec)].scale(paddingFactor, 1)-profilePadding)
+	return max(0, m.startDelays[lifecycle.GetDataClass(spec)].scale(paddingFactor, 1)-lifecycle.ProfilePadding)
 }
 
 // estimateHandoffTime returns the milliseconds that a move takes apart from the transfer of its state.
 func (m *margins) estimateHandoffTime(spec *ledgerpb.Spec) int64 {
-	return m.startDelays[getDataClass(spec)].scale(1, 1) + m.exitDelays[getDataClass(spec)].scale(1, 1)
+	return m.startDelays[lifecycle.GetDataClass(spec)].scale(1, 1) + m.exitDelays[lifecycle.GetDataClass(spec)].scale(1, 1)
 }
 
 // computeFinishMargin returns how many milliseconds before its deadline a profile of the task should end.
 func (m *margins) computeFinishMargin(task *ledgerpb.Task) int64 {
-	dataClass := getDataClass(task.Spec)
+	dataClass := lifecycle.GetDataClass(task.Spec)
 	margin := m.exitDelays[dataClass].scale(finishMarginFactor, 1)
-	// A result takes longer to commit than a bare exit, so it must also precede their burst.
+	// A result takes longer to commit than a bare exit, so it must also precede their batch.
 	for class := range dataClass + 1 {
-		margin += max(m.exitDelays[class], minBurstDelays[class]).scale(m.countBurst(task.Spec, class), exitConcurrency[class])
+		margin += max(m.exitDelays[class], minBatchDelays[class]).scale(m.countExitBatch(task.Spec, class), exitConcurrency[class])
 	}
-	return max(minFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
+	return max(lifecycle.MinFinishMargin, min(margin, maxFinishMargin, computeInitialSlack(task)/2))
 }
 
-// countBurst returns how many exits of the data class may queue ahead of that of a job with spec.
-func (m *margins) countBurst(spec *ledgerpb.Spec, dataClass int) (burstSize int64) {
-	counts := m.burstSizes[makeBurstKey(spec, dataClass)]
+// countExitBatch returns how many exits of the data class may queue ahead of that of a job with spec.
+func (m *margins) countExitBatch(spec *ledgerpb.Spec, dataClass int) (batchSize int64) {
+	counts := m.exitBatchSizes[makeExitBatchKey(spec, dataClass)]
 	if counts == nil {
 		return 0
 	}
@@ -144,9 +137,9 @@ func (m *margins) countBurst(spec *ledgerpb.Spec, dataClass int) (burstSize int6
 		if size < ownSize {
 			count /= smallerTaskDivisor
 		}
-		burstSize += int64(count)
+		batchSize += int64(count)
 	}
-	return burstSize
+	return batchSize
 }
 
 // computeInitialSlack returns the slack that the task had when it could first have started.

@@ -7,6 +7,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // The capacity of a cell of newTestShard.
@@ -55,7 +56,7 @@ func TestTaskReservesTheMemoryThatAnotherWillRelease(t *testing.T) {
 	s.submit("first", 10, 5*second, minute, withMemory(cellMemory))
 	s.submit("second", 10, 5*second, minute, withMemory(cellMemory))
 	decision := s.expectDecision("second", deferred, "INSUFFICIENT_MEMORY")
-	expectEqual(t, "window start", decision.WindowStart, getReservationEnd(s.tasks["first"]))
+	expectEqual(t, "window start", decision.WindowStart, lifecycle.GetReservationEnd(s.tasks["first"]))
 
 	s.advance(11 * second)
 

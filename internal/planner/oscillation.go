@@ -3,6 +3,7 @@ package planner
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // Times, in milliseconds.
@@ -18,7 +19,7 @@ const minStepDivisor = 16
 
 // oscillation tracks a cell whose limits repeatedly step down and up without a forecast.
 //
-// Booking against the high level would accept jobs that the next fall strands,
+// Reserving against the high level would accept jobs that the next fall interrupts,
 // and waiting for it to last would waste it. So a rise enters the ledger only for
 // about as long as the previous one lasted. Every plan then fits the low level,
 // each rise speeds up the jobs that are behind, and the next fall sheds nothing.
@@ -89,7 +90,7 @@ func (c *cellEntry) dampLimits(now int64, published []*ledgerpb.LimitStep, telem
 
 // releaseLimits gives a cell whose oscillation has ended its published limits.
 func (p *Planner) releaseLimits(now int64, cell *cellEntry) {
-	record, o := copyCell(cell.Record), &cell.cut.oscillation
+	record, o := lifecycle.CopyCell(cell.Record), &cell.cut.oscillation
 	record.Limits, o.published = o.published, nil
 	if !record.TelemetryStale && ledger.ComparePublications(record.Telemetry, o.publishedWith) == 0 {
 		_ = p.commitLimits(now, cell, record)

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // Times, in milliseconds.
@@ -13,16 +14,13 @@ const (
 	// minExtension is the least run time that a job asks for when it has done its
 	// work without exiting. A job that has run longer asks for half of its run time.
 	minExtension = 5_000
-	// minOverrunStep is the least run time that an overrunning job accepts. It is all the work
-	// that the job has while it waits, so it is rejected only shortly before its deadline.
-	minOverrunStep = 1_000
 	// overrunMoveDelay is how long an overrunning job waits on its cell before it looks for another.
 	overrunMoveDelay = 5_000
 )
 
 // computeExtension returns the run time that a job asks for after runTime, which its deadline may leave at 0 or less.
 func computeExtension(now int64, spec *ledgerpb.Spec, runTime int64) int64 {
-	return min(max(minExtension, runTime/2), spec.Deadline-now-profilePadding)
+	return min(max(minExtension, runTime/2), spec.Deadline-now-lifecycle.ProfilePadding)
 }
 
 // extendWork grants task, a new record that has done all its work without
@@ -32,7 +30,7 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	runTime := task.WorkDone / spec.Power
 	limit := spec.MaxDuration + ledger.OverrunGrace - runTime
 	if ledger.IsOverrunning(task) {
-		limit = minOverrunStep
+		limit = lifecycle.MinOverrunStep
 	}
 	extension := min(computeExtension(now, spec, runTime), limit)
 	if extension <= 0 {
@@ -42,35 +40,28 @@ func extendWork(now int64, task *ledgerpb.Task) bool {
 	return true
 }
 
-// trimOverrun lowers the extra work of task, a new record, to minOverrunStep beyond workDone, if it may overrun.
-func trimOverrun(task *ledgerpb.Task, workDone int64) {
-	if spec := task.Spec; spec.MayOverrun {
-		task.ExtraWork = min(task.ExtraWork, max(spec.Power*ledger.OverrunGrace, workDone+spec.Power*(minOverrunStep-spec.Duration)))
-	}
-}
-
 // extendOverrun gives task, a new record of an overrunning job, the longest of several
 // extensions that the free load of its cell allows from now on. It reports whether any fits.
 func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 	spec, cell, extraWork := task.Spec, p.fleet.cells.Get(task.Cell), task.ExtraWork
-	runTime := (ledger.ComputeTotalWork(task) - computeRemainingWork(now, task)) / spec.Power
-	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, minOverrunStep) {
+	runTime := (ledger.ComputeTotalWork(task) - lifecycle.ComputeRemainingWork(now, task)) / spec.Power
+	for extension := computeExtension(now, spec, runTime); extension > 0; extension = max(extension/2, lifecycle.MinOverrunStep) {
 		task.ExtraWork = spec.Power * (runTime + extension - spec.Duration)
 		demand := p.newCellDemand(now, task, cell)
 		demand.LatestStart, demand.IsContinuous = demand.Start, true
 		// The last extension has ended as planned, so this one needs only the usual padding.
-		demand.Work = min(demand.Work, computeRemainingWork(now, task)+spec.Power*(profilePadding+p.margins.getExtraPadding(spec)))
+		demand.Work = min(demand.Work, lifecycle.ComputeRemainingWork(now, task)+spec.Power*(lifecycle.ProfilePadding+p.margins.getExtraPadding(spec)))
 		if profile, found := p.fitProfile(now, task, cell, &demand); found {
-			replaceProfile(now, task, profile)
-			p.decide(now, task, umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED)
+			lifecycle.ReplaceProfile(now, task, profile)
+			lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_RESERVATION_EXTENDED})
 			return true
 		}
-		if extension <= minOverrunStep {
+		if extension <= lifecycle.MinOverrunStep {
 			break
 		}
 	}
 	task.ExtraWork = extraWork
-	trimOverrun(task, ledger.EstimateWorkDone(task, Never))
+	lifecycle.TrimOverrun(task, ledger.EstimateWorkDone(task, Never))
 	return false
 }
 
@@ -85,12 +76,12 @@ func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
 	for _, id := range slices.Clone(cell.slowedIDs) {
 		old := p.state.Task(id)
-		if !ledger.IsOverrunning(old) || old.Move != nil || getReservationEnd(old) > now {
+		if !ledger.IsOverrunning(old) || old.Move != nil || lifecycle.GetReservationEnd(old) > now {
 			continue
 		}
-		task := copyTask(old)
+		task := lifecycle.CopyTask(old)
 		if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); !isBlocked && p.extendOverrun(now, task) {
-			_ = p.commit(p.newTransaction(now, task))
+			_ = p.committer.CommitTasks(now, task)
 		}
 	}
 }
@@ -107,11 +98,11 @@ func (p *Planner) countOverrun(task *ledgerpb.Task, sign int) {
 	}
 }
 
-// reclaimOverruns returns a draft that starts the task by latestStart on another cell
+// reclaimOverruns returns a plan that starts the task by latestStart on another cell
 // than its own, in the load that is free or that overrunning jobs hold, or nil.
 func (p *Planner) reclaimOverruns(now int64, task *ledgerpb.Task, latestStart int64) *cellPlan {
-	cellCount, remainingAttempts := p.overrunCounts.Len(), roomProbeCount
-	for offset := 0; offset < min(cellCount, maxRoomEffort) && remainingAttempts > 0; offset++ {
+	cellCount, remainingAttempts := p.overrunCounts.Len(), preemptionProbeCount
+	for offset := 0; offset < min(cellCount, maxPreemptionCost) && remainingAttempts > 0; offset++ {
 		// Each attempt begins at another cell.
 		name, _, _ := p.overrunCounts.GetAt(int((task.Id + uint64(now) + uint64(offset)) % uint64(cellCount)))
 		cell := p.fleet.cells.Get(name)
@@ -124,9 +115,21 @@ func (p *Planner) reclaimOverruns(now int64, task *ledgerpb.Task, latestStart in
 		}
 		plan := p.newCellPlan(now, cell)
 		plan.evictsOverruns = latestStart == Never
-		if plan.makeRoom(task, now, p.classify(task, p.getTenant(task.Tenant)), forceNone) && plan.incoming[0].Start <= max(latestStart, plan.graceEnd) {
+		if plan.planPreemption(task, now, p.classifyTask(task, p.getTenant(task.Tenant)), preemptNone) && plan.incoming[0].Start <= max(latestStart, plan.graceEnd) {
 			return plan
 		}
 	}
 	return nil
+}
+
+// FindOverrunPlacement returns a placement in the load of overrunning jobs, and their next revisions.
+func (p *Planner) FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool) {
+	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
+		return lifecycle.Placement{}, nil, false
+	}
+	plan := p.reclaimOverruns(now, task, Never)
+	if plan == nil {
+		return lifecycle.Placement{}, nil, false
+	}
+	return lifecycle.Placement{Cell: plan.cell.Cell, Profile: lifecycle.ToSegments(plan.incoming)}, plan.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED), true
 }

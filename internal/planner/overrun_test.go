@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func mayOverrun(spec *pb.Spec) {
@@ -19,7 +20,7 @@ func (s *testShard) advanceEndless(requestID string, duration int64) {
 	for end := s.now + duration; s.now < end; s.advance(50) {
 		for _, task := range s.state.Tasks() {
 			switch {
-			case !ledger.IsStarted(task) || computeRemainingWork(s.now, task) > 0:
+			case !ledger.IsStarted(task) || lifecycle.ComputeRemainingWork(s.now, task) > 0:
 			case task.RequestId == requestID:
 				s.execute(s.newProgressCommand(task, ledger.EstimateWorkDone(task, s.now)))
 			default:
@@ -98,7 +99,7 @@ func TestPreemptedJobGetsItsGracePeriod(t *testing.T) {
 
 			start := s.submit("urgent", 1800, 30*second, 40*second, asCritical).Decision.WindowStart
 			expectEqual(t, "delay of the critical task", start-s.now, gracePeriod)
-			expectEqual(t, "end of the victim's power", getReservationEnd(s.tasks["victim"]), start)
+			expectEqual(t, "end of the victim's power", lifecycle.GetReservationEnd(s.tasks["victim"]), start)
 			s.advance(gracePeriod - second)
 			s.handOff("victim", 14*second)
 			expectEqual(t, "saved time", getBilledTime(s.tasks["victim"]), 14*second)

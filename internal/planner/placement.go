@@ -6,25 +6,20 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // maxCriticalCellPercent of a cell's power goes to critical tasks while other
-// cells have room, which is less than a 35% cut leaves to customers.
+// cells have capacity, which is less than a 35% cut leaves to customers.
 const maxCriticalCellPercent = 55
 
-// maxBookedTasks on a cell end its future reservations, which leaves slots for tasks that start now.
-const maxBookedTasks = ledger.MaxTasksPerCell * 3 / 4
+// maxTasksForAdvanceReservation on a cell end its future reservations, which leaves slots for tasks that start now.
+const maxTasksForAdvanceReservation = ledger.MaxTasksPerCell * 3 / 4
 
 // A search for a late window tries lateProbeCount cells. It skips every
 // second cell of a platform, so that those can still drain for a large task.
 const lateProbeCount = 16
-
-// placement is a profile that fits on a cell and finishes a task by its deadline.
-type placement struct {
-	cell    *ledger.Cell
-	profile []*ledgerpb.Segment
-}
 
 // search finds the cell on which a task finishes first. It stops at the first
 // cell that grants the request as it was made.
@@ -38,26 +33,26 @@ type search struct {
 	// best has the profile in planner.scratch.best. It is nil if no cell fits.
 	best     *cellEntry
 	bestCost int64
-	// firstHost is the first cell that could host the task, and obstacle why the first other one could not.
-	firstHost *cellEntry
-	obstacle  cause
+	// firstHost is the first cell that could host the task, and blockingCause why the first other one could not.
+	firstHost     *cellEntry
+	blockingCause lifecycle.Cause
 }
 
 func (p *Planner) newSearch(now int64, task *ledgerpb.Task) search {
-	return search{planner: p, now: now, task: task, demand: p.newDemand(now, task, computeRemainingWork(now, task)), bestCost: Never}
+	return search{planner: p, now: now, task: task, demand: p.newDemand(now, task, lifecycle.ComputeRemainingWork(now, task)), bestCost: Never}
 }
 
-// run searches preferredCells and then the pools that the task allows.
-func (s *search) run(preferredCells []string) {
+// searchCells searches preferredCells and then the pools that the task allows.
+func (s *search) searchCells(preferredCells []string) {
 	fleet, spec := &s.planner.fleet, s.task.Spec
 	isUnconstrained := len(preferredCells)+len(spec.Platforms) == 0 && spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL
-	if cell := fleet.continueBurst(s.now); isUnconstrained && cell != nil && s.probe(cell) {
+	if cell := fleet.continuePlacementBatch(s.now); isUnconstrained && cell != nil && s.probeCell(cell) {
 		return
 	}
 	fleet.rankCells(s.now)
 	for _, name := range preferredCells {
 		cell := fleet.cells.Get(name)
-		if cell != nil && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Record.Platform)) && s.probe(cell) {
+		if cell != nil && (len(spec.Platforms) == 0 || slices.Contains(spec.Platforms, cell.Record.Platform)) && s.probeCell(cell) {
 			return
 		}
 	}
@@ -65,35 +60,35 @@ func (s *search) run(preferredCells []string) {
 		return
 	}
 	isForNow := s.demand.LatestStart == s.now
-	fleet.sampleCells(s.now, s.task, probeCount, isForNow, s.probe)
+	fleet.sampleCells(s.now, s.task, probeCount, isForNow, s.probeCell)
 	if isUnconstrained {
-		fleet.burst = burst{cell: s.best, time: s.now}
+		fleet.placementBatch = placementBatch{cell: s.best, time: s.now}
 	}
 }
 
-// runFrom searches a few cells for a profile that begins at start or later, and reports whether one has it.
-func (s *search) runFrom(start int64) bool {
+// searchFrom searches a few cells for a profile that begins at start or later, and reports whether one has it.
+func (s *search) searchFrom(start int64) bool {
 	s.demand.Start = max(s.demand.Start, start)
 	s.planner.fleet.sampleRandomCells(s.now, s.task, lateProbeCount, func(cell *cellEntry) bool {
-		return cell.ordinal%2 == 0 && (s.probe(cell) || s.best != nil)
+		return cell.ordinal%2 == 0 && (s.probeCell(cell) || s.best != nil)
 	})
 	return s.best != nil
 }
 
-// probe tries the cell, and reports whether no other can be better.
-func (s *search) probe(cell *cellEntry) bool {
+// probeCell tries the cell, and reports whether no other can be better.
+func (s *search) probeCell(cell *cellEntry) bool {
 	p, spec := s.planner, s.task.Spec
 	if s.isExcluded != nil && s.isExcluded(cell.Cell) {
 		return false
 	}
-	if obstacle, isBlocked := p.checkHost(s.task, cell); isBlocked {
-		if s.obstacle.reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
-			s.obstacle = obstacle
+	if blockingCause, isBlocked := p.checkHost(s.task, cell); isBlocked {
+		if s.blockingCause.Reason == umbrav1.ReasonCode_REASON_CODE_UNSPECIFIED {
+			s.blockingCause = blockingCause
 		}
 		return false
 	}
-	if s.demand.LatestStart > s.now && s.task.Cell != cell.name && !ledger.IsStarted(s.task) && cell.TaskCount() >= maxBookedTasks {
-		s.obstacle = cause{umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0}
+	if s.demand.LatestStart > s.now && s.task.Cell != cell.name && !ledger.IsStarted(s.task) && cell.TaskCount() >= maxTasksForAdvanceReservation {
+		s.blockingCause = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0)
 		return false
 	}
 	isMismatch := p.fleet.isMismatch(spec, cell)
@@ -142,7 +137,7 @@ func (p *Planner) getBudget(now int64, task *ledgerpb.Task, cell *cellEntry) *ti
 // fitProfile returns a profile for demand on the cell, in place of the task's
 // own reservation there. It is valid until the next call.
 func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, demand *timeline.Demand) ([]timeline.Grant, bool) {
-	p.effort++
+	p.committer.AddCost(1)
 	profile, found := p.getBudget(now, task, cell).Fit(demand, p.scratch.profile)
 	p.scratch.profile = profile
 	if !found || demand.Footprint.Slots == 0 {
@@ -152,20 +147,21 @@ func (p *Planner) fitProfile(now int64, task *ledgerpb.Task, cell *cellEntry, de
 	return profile, !isOccupied
 }
 
-// findPlacement returns a placement for remainingWork of task that starts at or
+// FindPlacement returns a placement for remainingWork of task that starts at or
 // after earliestStart, within its tenant's quota, trying preferredCells first. isExcluded may be nil.
-func (p *Planner) findPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64,
+func (p *Planner) FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64,
 	preferredCells []string, isExcluded func(*ledger.Cell) bool,
-) (placement, bool) {
+) (lifecycle.Placement, bool) {
 	if _, isBlocked := p.checkQuota(task, p.getTenant(task.Tenant)); isBlocked {
-		return placement{}, false
+		return lifecycle.Placement{}, false
 	}
 	search := p.newSearch(now, task)
 	search.demand, search.isExcluded = p.newDemand(max(now, earliestStart), task, remainingWork), isExcluded
-	if search.run(preferredCells); search.best == nil {
-		return placement{}, false
+	search.searchCells(preferredCells)
+	if search.best == nil {
+		return lifecycle.Placement{}, false
 	}
-	return placement{search.best.Cell, toSegments(search.getProfile())}, true
+	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getProfile())}, true
 }
 
 // listPreferredCells returns the cells that hold the task's checkpoint, or else those that its spec prefers.
@@ -185,39 +181,26 @@ func (p *Planner) listPreferredCells(task *ledgerpb.Task) []string {
 // assignProfile gives task, a new record, the profile on cell, and starts it if the profile begins now.
 func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry, profile []timeline.Grant) {
 	if ledger.IsStarted(task) {
-		replaceProfile(now, task, profile)
+		lifecycle.ReplaceProfile(now, task, profile)
 		return
 	}
-	task.Cell, task.Reservation = cell.name, toSegments(profile)
-	task.CheckpointInterval = p.custodian.chooseCheckpointInterval(task.Spec, cell.Cell)
+	task.Cell, task.Reservation = cell.name, lifecycle.ToSegments(profile)
+	task.CheckpointInterval = p.replicas.ChooseCheckpointInterval(task.Spec, cell.Cell)
 	task.StorageCells = nil
-	if isImmediate(now, profile[0].Start) {
+	if lifecycle.IsImmediate(now, profile[0].Start) {
 		p.startInstance(now, task, cell)
 	} else {
-		p.custodian.reserveStorage(now, task, nil)
+		p.replicas.ReserveStorage(now, task, nil)
 	}
 }
 
 // startInstance issues an epoch to task, a new record with a reservation on cell.
 func (p *Planner) startInstance(now int64, task *ledgerpb.Task, cell *cellEntry) {
 	start := max(now, task.Reservation[0].Start)
-	task.WorkTime = start + p.custodian.estimateStagingTime(task, cell.Cell)
+	task.WorkTime = start + p.replicas.EstimateStagingTime(task, cell.Cell)
 	task.Status = ledgerpb.Status_STATUS_STARTED
 	task.Epoch = p.state.GetNextEpoch(task)
 	if task.StartedAt == 0 {
 		task.StartedAt = start
-	}
-}
-
-// replaceProfile replaces the reservation of task, a new record of a started
-// task, from now on. profile may be empty.
-func replaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
-	running := ledger.FindSegment(task.Reservation, now)
-	task.WorkDone = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task)))
-	task.WorkTime = max(task.WorkTime, now)
-	task.Reservation = toSegments(profile)
-	// An unchanged grant keeps its start, so an agent whose clock is behind sees no gap.
-	if running != nil && len(profile) > 0 && profile[0].Start == now && profile[0].Load.Power == running.Power {
-		task.Reservation[0].Start = running.Start
 	}
 }

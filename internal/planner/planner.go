@@ -2,24 +2,43 @@
 // of time into ledger transactions, and applies each one at once, so the next
 // decision sees it.
 //
+// This package decides where and when tasks run. Its subpackages replication, liveness and
+// migration plan the data plane, and reach it only through their interfaces. They are level-triggered:
+// Observe notes which records may need attention, and a tick commits the difference between those
+// records and what they should be. A new leader therefore continues from the ledger alone.
+//
 // The package is pure: it has no I/O, clock, goroutine or floating point, and no
 // result depends on map order. Units are those of ledgerpb.
 package planner
 
 import (
-	"fmt"
-
 	"github.com/tidwall/btree"
 
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
+	"github.com/kobalt-orbital/umbra/internal/planner/migration"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 // Never is the result of NextWakeTime when no work is scheduled.
 const Never = timeline.Forever
+
+// These constants of the subpackages are part of the planner's interface.
+const (
+	DefaultCellTimeout     = liveness.DefaultCellTimeout
+	DefaultPlatformTimeout = liveness.DefaultPlatformTimeout
+	DefaultObjectRetention = replication.DefaultObjectRetention
+	MaxArtifactCount       = replication.MaxArtifactCount
+	SubmissionLease        = replication.SubmissionLease
+)
+
+// PlanRestore is replication.PlanRestore.
+var PlanRestore = replication.PlanRestore
 
 // Planner decides for one shard. Every replica has one and calls Observe; only
 // the leader calls the other methods. It is not safe for concurrent use.
@@ -27,7 +46,10 @@ const Never = timeline.Forever
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
 	state        *ledger.State
-	custodian    *custodian
+	committer    *commit.Committer
+	replicas     *replication.Manager
+	liveness     *liveness.Monitor
+	migrations   *migration.Manager
 	fleet        fleet
 	tenants      tenantIndex
 	shortfalls   shortfallIndex
@@ -41,16 +63,7 @@ type Planner struct {
 
 	leaderSince int64
 	fullTenants map[string]bool
-	// audit is the record of the command in progress, until its first transaction takes it.
-	audit *ledgerpb.AuditRecord
-	// callBucket holds the record of its call ID, for as long.
-	callBucket *ledgerpb.Setting
-	// effort is the part of getEffort that the ledger does not count, and effortLimit ends the phase in progress.
-	effort, effortLimit int64
-	effortRate          effortRate
-
-	changes []*ledger.Change
-	errs    []error
+	costRate    costRate
 
 	submissions arena.Arena[submissionBlock]
 	exits       arena.Arena[exitBlock]
@@ -70,7 +83,10 @@ type scratch struct {
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
 	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
-	p.custodian = newCustodian(p)
+	p.committer = commit.NewCommitter(state, func(transaction *ledgerpb.Transaction) { p.replicas.CompleteTransaction(transaction) }, p.Observe)
+	p.replicas = replication.NewManager(state, p.committer, p)
+	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)
+	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)
 	existing := &ledger.Change{}
 	for cell := range state.Cells("") {
 		existing.Cells = append(existing.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
@@ -90,7 +106,7 @@ func (p *Planner) ObserveLoaded(change *ledger.Change) {
 	p.Observe(change)
 	// The last leader may have left any object in need of repair.
 	for _, object := range change.Objects {
-		p.custodian.repairs.schedule(object.New.Id, 0)
+		p.replicas.ScheduleRepair(object.New.Id)
 	}
 }
 
@@ -113,7 +129,9 @@ func (p *Planner) Observe(change *ledger.Change) {
 	if len(change.Quotas) > 0 || change.Policy.New != nil {
 		p.observeQuotas(change)
 	}
-	p.custodian.observe(change)
+	p.replicas.Observe(change)
+	p.liveness.Observe(change)
+	p.migrations.Observe(change)
 }
 
 func (p *Planner) observeTask(old, task *ledgerpb.Task) {
@@ -153,7 +171,9 @@ func (p *Planner) BecomeLeader(now int64) {
 	p.backlog.behindSince = 0
 	p.leaderSince = max(now, p.state.Time())
 	p.state.RestoreTimelines(p.leaderSince)
-	p.custodian.becomeLeader(p.leaderSince)
+	p.replicas.BecomeLeader()
+	p.liveness.BecomeLeader(p.leaderSince)
+	p.migrations.BecomeLeader()
 }
 
 // SetFullTenants replaces the set of tenants that have reached the history limit, and so get no new task.
@@ -162,13 +182,13 @@ func (p *Planner) SetFullTenants(tenants map[string]bool) { p.fullTenants = tena
 // Execute runs a validated command. Its result may be revealed once the
 // ledger's present sequence has committed.
 func (p *Planner) Execute(now int64, command *ledgerpb.Command) (result *ledgerpb.Result) {
-	now, p.audit = max(now, p.state.Time()), command.Audit
+	now, p.committer.Audit = max(now, p.state.Time()), command.Audit
 	if key := getCallKey(command); key.id != 0 {
 		result = p.executeOnce(now, command, key)
 	} else {
 		result = p.executeCommand(now, command)
 	}
-	p.audit = nil
+	p.committer.Audit = nil
 	return result
 }
 
@@ -192,16 +212,45 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 		return p.setQuota(now, kind.SetQuota, command.ReadSequence)
 	case *ledgerpb.Command_PutSettings:
 		return p.putSettings(now, kind.PutSettings)
+	case *ledgerpb.Command_Register:
+		return p.liveness.RegisterAgent(now, kind.Register)
+	case *ledgerpb.Command_Drain:
+		return p.liveness.DrainCell(now, kind.Drain)
+	case *ledgerpb.Command_RetireCell:
+		return p.liveness.RetireCell(now, kind.RetireCell)
+	case *ledgerpb.Command_FinishRestore:
+		return p.replicas.FinishRestore(now, kind.FinishRestore)
+	case *ledgerpb.Command_Artifact:
+		return p.replicas.ChangeArtifact(now, kind.Artifact)
 	case *ledgerpb.Command_Refuse:
 		return &ledgerpb.Result{Refusal: kind.Refuse}
 	}
-	switch kind := command.GetReport().GetKind().(type) {
+	return p.executeReport(now, command.GetReport())
+}
+
+// executeReport runs the report of an agent, which is nil for a command of an unknown kind.
+func (p *Planner) executeReport(now int64, report *ledgerpb.Report) *ledgerpb.Result {
+	switch kind := report.GetKind().(type) {
 	case *ledgerpb.Report_Progress:
-		return p.recordProgress(now, command.GetReport().Cell, kind.Progress)
+		return p.recordProgress(now, report.Cell, kind.Progress)
 	case *ledgerpb.Report_Exit:
-		return p.recordExit(now, command.GetReport().Cell, kind.Exit)
+		return p.recordExit(now, report.Cell, kind.Exit)
+	case *ledgerpb.Report_Checkpoint:
+		return p.acknowledgeCheckpoint(now, report.Cell, kind.Checkpoint)
+	case *ledgerpb.Report_MoveFailure:
+		return p.migrations.HandleMoveFailure(now, report.Cell, kind.MoveFailure)
+	case *ledgerpb.Report_Copy:
+		return p.replicas.RecordCopy(now, report.Cell, kind.Copy)
+	case *ledgerpb.Report_Inventory:
+		return p.replicas.ReconcileInventory(now, report.Cell, kind.Inventory)
+	case *ledgerpb.Report_Sensor:
+		return p.liveness.RecordSensorLoss(now, report.Cell, kind.Sensor.GetLost())
+	case *ledgerpb.Report_Disk:
+		return p.liveness.RecordDiskStatus(now, report.Cell, kind.Disk.GetFault())
+	case *ledgerpb.Report_ReplicaFailure:
+		return p.recordReplicaFailure(now, report.Cell, kind.ReplicaFailure)
 	}
-	return p.custodian.execute(now, command)
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_UNKNOWN_COMMAND, "the shard's leader does not know this command; upgrade every server")
 }
 
 // Tick does a bounded amount of the work that is due by now. If more remains,
@@ -209,13 +258,24 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 func (p *Planner) Tick(now int64) {
 	p.lastTickTime = now
 	now = max(now, p.state.Time())
-	p.effortRate.update(now, p.getEffort())
-	tickLimit := p.getEffort() + tickEffort
-	for _, runPhase := range [...]func(int64){p.serveAlarms, p.custodian.tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
-		p.effortLimit = max(tickLimit, p.getEffort()+minPhaseEffort)
+	p.costRate.updateRate(now, p.committer.GetCost())
+	tickLimit := p.committer.GetCost() + commit.TickCost
+	for _, runPhase := range [...]func(int64){p.serveDeadlineTimers, p.maintainDataPlane, p.promoteWaiters, p.visitCells, p.retryWaiters} {
+		p.committer.SetCostLimit(max(tickLimit, p.committer.GetCost()+minPhaseCost))
 		runPhase(now)
 	}
 	p.backlog.recordTickEnd(now)
+}
+
+// maintainDataPlane checks the liveness of cells, and continues moves and repairs.
+func (p *Planner) maintainDataPlane(now int64) {
+	if p.liveness.ScanIfDue(now) {
+		p.migrations.QueueChecks()
+	}
+	p.liveness.CheckCells(now)
+	p.replicas.ScheduleCellRepairs(now)
+	p.migrations.Tick(now)
+	p.replicas.RepairDueObjects(now)
 }
 
 // NextWakeTime returns when Tick next has work, which may be in the past, or
@@ -224,69 +284,33 @@ func (p *Planner) NextWakeTime() int64 {
 	if len(p.tenants.underShare) > 0 {
 		return 0
 	}
-	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.custodian.nextWakeTime())
+	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(), p.migrations.NextWakeTime())
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.
 func (p *Planner) RecordHeartbeat(now int64, cell string) {
-	p.custodian.recordHeartbeat(max(now, p.state.Time()), cell)
+	p.liveness.RecordHeartbeat(max(now, p.state.Time()), cell)
 }
 
 // TakeChanges returns, in order, the changes that the planner has applied since
 // the last call. The slice is valid until the next Execute or Tick.
-func (p *Planner) TakeChanges() []*ledger.Change {
-	changes := p.changes
-	p.changes = changes[:0]
-	return changes
-}
+func (p *Planner) TakeChanges() []*ledger.Change { return p.committer.TakeChanges() }
 
 // TakeErrors returns why the ledger has refused transactions of the planner
 // since the last call. Each error is a planner bug that changed nothing.
-func (p *Planner) TakeErrors() []error {
-	errs := p.errs
-	p.errs = nil
-	return errs
-}
-
-// newTransaction returns the ledger's next transaction, with the given tasks.
-func (p *Planner) newTransaction(now int64, tasks ...*ledgerpb.Task) *ledgerpb.Transaction {
-	transaction := p.state.NewTransaction()
-	transaction.Sequence, transaction.Time, transaction.Tasks = p.state.Sequence()+1, now, append(transaction.Tasks, tasks...)
-	return transaction
-}
-
-// commit applies the transaction and observes it. On error, the state is
-// unchanged and the error is kept for TakeErrors.
-func (p *Planner) commit(transaction *ledgerpb.Transaction) error {
-	transaction.Audit, p.audit = p.audit, nil
-	transaction.ChecksOccupancy = true
-	if p.callBucket != nil {
-		transaction.Settings, p.callBucket = append(transaction.Settings, p.callBucket), nil
-	}
-	p.effort += commitEffort * int64(1+len(transaction.Tasks)+len(transaction.Cells))
-	p.custodian.completeTransaction(transaction)
-	change, err := p.state.Apply(transaction)
-	if err != nil {
-		p.errs = append(p.errs, err)
-		return err
-	}
-	p.changes = append(p.changes, change)
-	p.Observe(change)
-	return nil
-}
-
-// commitResult commits the transaction and returns result, or an internal refusal.
-func (p *Planner) commitResult(transaction *ledgerpb.Transaction, result *ledgerpb.Result) *ledgerpb.Result {
-	if err := p.commit(transaction); err != nil {
-		return refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
-	}
-	return result
-}
-
-// refuse returns the result of a command that changed nothing.
-func refuse(refusal ledgerpb.Refusal, format string, arguments ...any) *ledgerpb.Result {
-	return &ledgerpb.Result{Refusal: refusal, Message: fmt.Sprintf(format, arguments...)}
-}
+func (p *Planner) TakeErrors() []error { return p.committer.TakeErrors() }
 
 // getTime returns a recent time, also on a shard that has had no transaction for a while.
 func (p *Planner) getTime() int64 { return max(p.state.Time(), p.lastTickTime) }
+
+// submissionBlock and exitBlock hold what every task allocates when it is decided and when it exits.
+type (
+	submissionBlock struct {
+		task   ledgerpb.Task
+		result ledgerpb.Result
+	}
+	exitBlock struct {
+		task     ledgerpb.Task
+		exitCode int32
+	}
+)

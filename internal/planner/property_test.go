@@ -13,6 +13,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // runRandomCommands drives a small overloaded shard, and checks it after every step.
@@ -49,7 +50,7 @@ func (s *testShard) drawCommand(random *rand.Rand, step int) *pb.Command {
 		switch task := tasks[random.IntN(len(tasks))]; {
 		case task.Move != nil:
 			return s.newHandoffCommand(task)
-		case isAwaitingApproval(task):
+		case lifecycle.IsAwaitingApproval(task):
 			return newApproveCommand(task.RequestId, random.IntN(4) > 0)
 		case random.IntN(4) == 0:
 			return &pb.Command{Kind: &pb.Command_Cancel{Cancel: newKey(task.RequestId)}}
@@ -124,7 +125,7 @@ func (s *testShard) checkReasons() {
 func (s *testShard) checkDeferrals() {
 	for _, task := range s.state.Tasks() {
 		spec := task.Spec
-		if !ledger.IsAccepting(task.Decision.Outcome) && s.now >= spec.Deadline-RejectionMargin {
+		if !ledger.IsAccepting(task.Decision.Outcome) && s.now >= spec.Deadline-lifecycle.RejectionMargin {
 			s.Fatalf("task still waits %d ms before its deadline: %v", spec.Deadline-s.now, task)
 		}
 		for index, segment := range task.Reservation {
@@ -151,12 +152,12 @@ func describeIndexes(p *Planner) string {
 			lines = append(lines, fmt.Sprint("quota holders ", name, owner.quotaHolders.Items()))
 		}
 	}
-	for key, counts := range p.margins.burstSizes {
+	for key, counts := range p.margins.exitBatchSizes {
 		lines = append(lines, fmt.Sprint("burst ", key, *counts))
 	}
 	queuedCount := 0
 	for id, w := range p.backlog.waiters {
-		_, hasAlarm := p.backlog.alarms.Get(w.newItem(w.alarm))
+		_, hasAlarm := p.backlog.deadlineTimers.Get(w.newItem(w.deadlineTimer))
 		lines = append(lines, fmt.Sprint("waiter ", id, w.minLoad, w.rank, hasAlarm))
 		if w.tier < tierOverQuota && len(p.state.Task(id).Spec.Platforms) == 0 {
 			queuedCount++
@@ -164,7 +165,7 @@ func describeIndexes(p *Planner) string {
 	}
 	slices.Sort(lines)
 	counts := p.fleet.all.queues.counts
-	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.alarms.Len(), counts[0]+counts[1]-queuedCount,
+	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.deadlineTimers.Len(), counts[0]+counts[1]-queuedCount,
 		p.tenants.totalWeight, p.tenants.critical, p.fleet.liveBySize, p.backlog.deadlineCounts,
 		p.fleet.requestedLoad, p.fleet.pinnedPowers, p.fleet.totalPinnedPower, p.fleet.platforms["p0"].pinnedPower)
 }
@@ -184,32 +185,26 @@ func TestEqualCommandsGiveEqualRecords(t *testing.T) {
 	}
 }
 
-func TestLoadIndexAndCellHeapMatchLinearScan(t *testing.T) {
+func TestLoadIndexMatchesLinearScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	var index loadIndex
-	var heap cellHeap
 	cells, keys := make([]*cellEntry, 40), map[*cellEntry]int64{}
 	for position := range cells {
-		cells[position] = &cellEntry{heapIndex: -1}
+		cells[position] = &cellEntry{}
 	}
 	for range 20_000 {
 		if cell := cells[random.IntN(len(cells))]; random.IntN(3) == 0 {
 			delete(keys, cell)
 			index.remove(cell)
-			heap.remove(cell)
 		} else {
 			keys[cell] = random.Int64N(1 << random.IntN(30))
 			index.put(cell, keys[cell])
-			heap.remove(cell)
-			heap.lowerKey(cell, keys[cell]+random.Int64N(1<<20))
-			heap.lowerKey(cell, keys[cell])
-			heap.lowerKey(cell, keys[cell]+1)
 		}
 		from := random.IntN(bucketCount)
-		next, previous, least := bucketCount, -1, int64(Never)
+		next, previous := bucketCount, -1
 		for cell, key := range keys {
 			bucket := getBucket(key)
-			if least = min(least, key); bucket >= from {
+			if bucket >= from {
 				next = min(next, bucket)
 			}
 			if bucket <= from {
@@ -221,9 +216,6 @@ func TestLoadIndexAndCellHeapMatchLinearScan(t *testing.T) {
 		}
 		if index.findNext(from) != next || index.findPrevious(from) != previous {
 			t.Fatalf("buckets around %d = %d and %d, expected %d and %d", from, index.findPrevious(from), index.findNext(from), previous, next)
-		}
-		if len(heap.items) != len(keys) || len(keys) > 0 && heap.items[0].key != least {
-			t.Fatalf("heap = %v, expected %d items from key %d", heap.items, len(keys), least)
 		}
 	}
 }

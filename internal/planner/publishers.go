@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
 // OperatorPublisher is the Telemetry.Publisher of an operator, who may overrule any publisher with a higher incarnation.
@@ -28,7 +29,7 @@ func bindPublication(now int64, current *ledgerpb.Telemetry, publication *ledger
 	case mayTakeOver && (isOther || next.PublisherIncarnation < current.PublisherIncarnation):
 		handoverCount++
 	case isOther && holder != OperatorPublisher && publisher != OperatorPublisher:
-		return nil, refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
+		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER, "cell %q is bound to %q, so %q may publish it only %d s after that one's valid_until",
 			publication.Cell, holder, publisher, handoverDelay/1000)
 	}
 	if publisher != next.Publisher || handoverCount != next.HandoverCount {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 )
 
 func withSmallState(spec *pb.Spec) { spec.StateBytes = 1_000 }
@@ -70,7 +71,7 @@ func TestSuspectedFailureWithoutTimeToRestartFails(t *testing.T) {
 func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
 	for witnessCount, expected := range map[int]bool{1: false, 2: true} {
 		s := newTestShard(t, 2, 3)
-		for index := range 2 * minSeriesLength {
+		for index := range 2 * liveness.MinSeriesLength {
 			reporter := fmt.Sprint("p0-c", index%witnessCount)
 			// The only other schedulable platform is p1, so the victim soon is a replica.
 			for attempt := 0; ledger.IsSchedulable(s.state.Cell("p1-c0").Record) && attempt < 20; attempt++ {
@@ -81,7 +82,7 @@ func TestCopyFailuresNeedTwoWitnesses(t *testing.T) {
 				}
 			}
 			s.advance(second)
-			clear(s.planner.custodian.penalizedUntil)
+			s.planner.replicas.BecomeLeader()
 		}
 		expectEqual(t, fmt.Sprintf("quarantine with %d witnesses", witnessCount), ledger.IsQuarantined(s.state.Cell("p1-c0").Record), expected)
 	}

@@ -8,6 +8,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 const (
@@ -70,22 +71,17 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 	return 2
 }
 
-func hasLostReservation(task *ledgerpb.Task) bool {
-	reason := task.Decision.GetReason()
-	return reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED || reason == umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED
-}
-
 // computeRank returns the task's key in the queues: least slack first, within its priority.
 func computeRank(task *ledgerpb.Task) int64 {
 	switch priority := task.Spec.Priority; {
-	case ledger.IsStarted(task) || hasLostReservation(task):
-		return computeLatestStart(task) - displacedRankLead
+	case ledger.IsStarted(task) || lifecycle.HasLostReservation(task):
+		return lifecycle.ComputeLatestStart(task) - displacedRankLead
 	case priority == umbrav1.Priority_PRIORITY_CRITICAL:
 		return task.SubmittedAt
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
-		return computeLatestStart(task) + task.Spec.Duration*batchDelayPercent/100
+		return lifecycle.ComputeLatestStart(task) + task.Spec.Duration*batchDelayPercent/100
 	}
-	return computeLatestStart(task)
+	return lifecycle.ComputeLatestStart(task)
 }
 
 func (q *waitQueues) hasWaiters() bool { return q.counts != [tierOverQuota]int{} }
@@ -172,7 +168,7 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
 		return tierOverQuota
 	}
-	if !ledger.IsStarted(task) && p.classify(task, owner) <= classOverShare {
+	if !ledger.IsStarted(task) && p.classifyTask(task, owner) <= classOverShare {
 		return tierOverShare
 	}
 	return tierWithinShare
@@ -180,12 +176,12 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 
 // promoteWaiters returns demoted waiters to the first tier, as far as their tenant's fallen usage allows.
 func (p *Planner) promoteWaiters(now int64) {
-	for ; len(p.tenants.underShare) > 0 && p.hasEffortLeft(); p.effort++ {
+	for ; len(p.tenants.underShare) > 0 && p.committer.IsWithinCostLimit(); p.committer.AddCost(1) {
 		owner := p.tenants.underShare[0]
 		// usage assumes that each promoted waiter gets a reservation.
 		usage := *owner
 		for owner.demoted != nil {
-			if !p.hasEffortLeft() {
+			if !p.committer.IsWithinCostLimit() {
 				return
 			}
 			item, _ := owner.demoted.Min()

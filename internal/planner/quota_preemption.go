@@ -9,6 +9,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // A tenant's quota goes to its tasks by priority. A task gets none while one of a higher
@@ -84,12 +85,12 @@ func (t *tenant) hasPrecedingQuotaWaiter(task *ledgerpb.Task) bool {
 // listQuotaVictims returns the next revisions of the tenant's tasks that must yield their
 // quota to task, or nil if it is not critical, may not start yet, or would still exceed the quota.
 func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant) []*ledgerpb.Task {
-	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !isImmediate(now, task.Spec.EarliestStart) {
+	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !lifecycle.IsImmediate(now, task.Spec.EarliestStart) {
 		return nil
 	}
 	limits, usage := p.getQuota(owner.name), *owner
 	var victimIDs []uint64
-	var lastCause cause
+	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := limits.check(task, &usage)
 	owner.quotaHolders.Scan(func(candidate quotaHolder) bool {
 		victimIDs, lastCause = append(victimIDs, candidate.id), blockingCause
@@ -98,7 +99,7 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 		blockingCause, isExceeded = limits.check(task, &usage)
 		return isExceeded && len(victimIDs) < maxQuotaVictims
 	})
-	p.effort += int64(len(victimIDs) / 4)
+	p.committer.AddCost(int64(len(victimIDs) / 4))
 	if isExceeded {
 		return nil
 	}
@@ -110,32 +111,16 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 }
 
 // releaseQuota returns the next revision of old without its reservation. blockingCause is that of the task that takes its quota.
-func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause cause) *ledgerpb.Task {
-	task := copyTask(old)
+func (p *Planner) releaseQuota(now int64, old *ledgerpb.Task, blockingCause lifecycle.Cause) *ledgerpb.Task {
+	task := lifecycle.CopyTask(old)
 	requested := task.Spec.Power
-	if blockingCause.resource == umbrav1.Resource_RESOURCE_ENERGY {
+	if blockingCause.Resource == umbrav1.Resource_RESOURCE_ENERGY {
 		requested = 1000 * computeQuotaWork(task)
 	}
-	blockingCause.requested, blockingCause.available = requested, max(0, requested-(blockingCause.requested-blockingCause.available))
-	withdrawReservation(now, task)
-	if now >= computeExpiry(task) {
-		rejectTask(now, task, blockingCause)
-	} else {
-		decideWithCause(now, task, blockingCause)
-	}
+	blockingCause.Requested, blockingCause.Available = requested, max(0, requested-(blockingCause.Requested-blockingCause.Available))
+	lifecycle.WithdrawReservation(now, task)
+	lifecycle.DeferOrReject(now, task, blockingCause)
 	return task
-}
-
-// withdrawReservation takes the reservation from task, a new record. An instance stays on its cell if it may be suspended.
-func withdrawReservation(now int64, task *ledgerpb.Task) {
-	if ledger.IsStarted(task) && !task.Spec.ForbidSuspension {
-		replaceProfile(now, task, nil)
-		return
-	}
-	if ledger.IsStarted(task) {
-		fenceInstance(now, task)
-	}
-	task.Status, task.Cell, task.Reservation = ledgerpb.Status_STATUS_PENDING, "", nil
 }
 
 // mergeRevisions returns one revision of each task in quotaVictims or displaced, without a reservation if either has none.

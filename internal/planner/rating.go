@@ -84,7 +84,9 @@ func (s *ratingSet) summarize() {
 	if !s.isStale {
 		return
 	}
-	s.isStale, s.best, s.medianPower = false, timeline.Load{}, unrated
+	s.isStale = false
+	s.best = timeline.Load{}
+	s.medianPower = unrated
 	ratings := slices.SortedFunc(maps.Keys(s.counts), func(a, b timeline.Load) int { return cmp.Compare(a.Power, b.Power) })
 	var known [timeline.ResourceCount]int64
 	ratedCount := 0

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // A job is relocated for a task with minRelocationRatio times its power, if it
@@ -37,9 +38,9 @@ func (r *relocations) observeExit(now, power int64) {
 func (r *relocations) advanceTo(now int64) {
 	switch second := now / 1000; {
 	case second == r.exitSecond+1:
-		r.exitSecond, r.freedPower, r.lastFreedPower = second, 0, r.freedPower
+		*r = relocations{exitSecond: second, lastFreedPower: r.freedPower}
 	case second > r.exitSecond:
-		r.exitSecond, r.freedPower, r.lastFreedPower = second, 0, 0
+		*r = relocations{exitSecond: second}
 	}
 }
 
@@ -59,10 +60,10 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	spec := task.Spec
 	isMovable := len(spec.Platforms) == 0 && !spec.ForbidSuspension && task.Move == nil && spec.StopGracePeriod == 0
-	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power || estimateLostWork(now, task, interruptionMove) > 0 {
+	if !isMovable || spec.Power*minRelocationRatio > incoming.Spec.Power || lifecycle.EstimateLostWork(now, task, lifecycle.InterruptionMove) > 0 {
 		return false
 	}
-	expiry := spec.Deadline - max(RejectionMargin, computeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
+	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
 	return now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < expiry &&
-		p.custodian.estimateTransferTime(task.Cell, spec.StateBytes+sumInputBytes(spec)) <= maxRelocationWireTime
+		p.replicas.EstimateTransferTime(task.Cell, spec.StateBytes+lifecycle.SumInputBytes(spec)) <= maxRelocationWireTime
 }

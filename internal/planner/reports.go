@@ -6,9 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // Times, in milliseconds.
@@ -18,92 +22,91 @@ const (
 	exitTimeout = 10 * 60_000
 )
 
-// emptyResult is shared by the reports that succeed. No caller modifies a result.
-var emptyResult = &ledgerpb.Result{}
-
 // recordProgress corrects the estimate of a started task's work, and extends
 // its reservation if that no longer covers it.
 func (p *Planner) recordProgress(now int64, cellName string, report *ledgerpb.ProgressReport) *ledgerpb.Result {
-	old, refusal := p.custodian.findInstance(cellName, report.Instance)
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
 	}
-	task := copyTask(old)
+	task := lifecycle.CopyTask(old)
 	task.WorkDone, task.WorkTime = min(max(0, report.WorkDone), maxWork), min(report.Time, now)
 	if task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
-		if task.WorkTime < getReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*profilePadding {
-			return emptyResult
+		if task.WorkTime < lifecycle.GetReservationEnd(task) && task.WorkDone < ledger.ComputeTotalWork(task)+task.Spec.Power*lifecycle.ProfilePadding {
+			return commit.EmptyResult
 		}
 		task.Failure = ledger.DescribeTimeout(task.Spec)
-		finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
-		return p.commitResult(p.newTransaction(now, task), emptyResult)
+		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+		return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 	}
-	if computeUncoveredWork(task) == computeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
-		return emptyResult
+	if lifecycle.ComputeUncoveredWork(task) == lifecycle.ComputeUncoveredWork(old) && task.ExtraWork == old.ExtraWork {
+		return commit.EmptyResult
 	}
-	if computeUncoveredWork(task) > 0 && task.Move == nil {
-		// Making room reads the whole cell, so it is left to the task's retry, behind which no exit waits.
-		p.continueTask(now, task, forceNone)
+	if lifecycle.ComputeUncoveredWork(task) > 0 && task.Move == nil {
+		// Preemption reads the whole cell, so it is left to the task's retry, behind which no exit waits.
+		p.continueTask(now, task, preemptNone)
 	}
-	return p.commitResult(p.newTransaction(now, task), emptyResult)
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), commit.EmptyResult)
 }
 
 // recordExit finishes the task of an instance that has ended, or returns it to the backlog for another attempt.
 func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitReport) *ledgerpb.Result {
-	old, refusal := p.custodian.findInstance(cellName, report.Instance)
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
 	if refusal != nil {
 		return refusal
 	}
 	block := ledger.AllocateTaskBlock(p.state, &p.exits)
-	task := copyTaskTo(&block.task, old)
+	task := lifecycle.CopyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
-	transaction := p.newTransaction(now, task)
+	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
 	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
 	if !isCellAtFault {
-		block.exitCode, task.ExitCode, task.Failure = report.ExitCode, &block.exitCode, report.Failure
+		block.exitCode = report.ExitCode
+		task.ExitCode, task.Failure = &block.exitCode, report.Failure
 		if report.ExitCode != 0 || report.Failure != "" || report.Interrupted {
 			status = ledgerpb.Status_STATUS_FAILED
 			task.FailedAttempts++
 			task.Failure = cmp.Or(report.Failure, fmt.Sprintf("job exited with exit_code=%d", report.ExitCode))
 		}
 	}
-	defer p.custodian.recordJobOutcome(now, old, report)
+	defer p.liveness.RecordJobOutcome(now, old, report)
 	if isCellAtFault || status == ledgerpb.Status_STATUS_FAILED && p.canRetry(now, task) {
 		if !isCellAtFault {
-			recordFailedResume(now, task)
+			lifecycle.RecordFailedResume(now, task)
 		}
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
 		}
-		p.custodian.releaseCell(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
-		return p.commitResult(transaction, emptyResult)
+		lifecycle.ReleaseCell(now, task)
+		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+		return p.committer.CommitResult(transaction, commit.EmptyResult)
 	}
-	if refusal := p.custodian.acceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
-		return refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
+	if refusal := p.replicas.AcceptResult(transaction, task, report); refusal != ledgerpb.Refusal_REFUSAL_NONE {
+		return commit.Refuse(refusal, "result of task %d with epoch=%d is not acknowledged", task.Id, task.Epoch)
 	}
 	p.margins.observeExit(now, old, report)
 	p.relocations.observeExit(now, old.Spec.Power)
-	finishTask(now, task, status)
+	lifecycle.FinishTask(now, task, status)
 	if report.ExitedAt > 0 {
 		task.FinishedAt = min(max(report.ExitedAt, task.StartedAt), now)
 	}
-	return p.commitResult(transaction, emptyResult)
+	return p.committer.CommitResult(transaction, commit.EmptyResult)
 }
 
 // canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.
 func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
 	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}
-	trimOverrun(restarted, restarted.WorkDone)
-	return task.FailedAttempts < task.Spec.MaxAttempts && now < computeExpiry(restarted)
+	lifecycle.TrimOverrun(restarted, restarted.WorkDone)
+	return task.FailedAttempts < task.Spec.MaxAttempts && now < lifecycle.ComputeExpiry(restarted)
 }
 
-// failSilentTasks fails the started tasks of a connected cell that have reported
+// failUnreportedTasks fails the started tasks of a connected cell that have reported
 // no exit by exitTimeout after their deadline. A result that waits
-// for the cells of a silent platform is not late.
-func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
-	if cell.ObjectCount() > 0 && !p.custodian.canAcknowledge(now, cell.Cell) {
+// for the cells of an unreachable platform is not late.
+func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
+	if cell.ObjectCount() > 0 && !p.replicas.CanAcknowledge(now, cell.Cell) {
 		cell.lackedHoldersAt = now
 	}
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt, cell.lackedHoldersAt)+exitTimeout {
@@ -111,10 +114,49 @@ func (p *Planner) failSilentTasks(now int64, cell *cellEntry) {
 	}
 	for _, old := range slices.Collect(cell.Tasks()) {
 		if ledger.IsStarted(old) && old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
-			task := copyTask(old)
+			task := lifecycle.CopyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
-			finishTask(now, task, ledgerpb.Status_STATUS_FAILED)
-			_ = p.commit(p.newTransaction(now, task))
+			lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
+			_ = p.committer.CommitTasks(now, task)
 		}
 	}
+}
+
+// acknowledgeCheckpoint commits a checkpoint with its outputs. The final
+// checkpoint of a move commits together with the transfer, or aborts a move that would cost the deadline.
+func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
+	old, refusal := p.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	if report.MoveAttempt != 0 && report.MoveAttempt != old.Move.GetAttempt() {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "move attempt=%d, current attempt=%d", report.MoveAttempt, old.Move.GetAttempt())
+	}
+	if report.MoveAttempt == 0 && proto.Equal(report.Checkpoint.GetContent(), old.Checkpoint.GetContent()) {
+		return &ledgerpb.Result{}
+	}
+	if report.MoveAttempt != 0 && lifecycle.IsHandoffTooStale(now, old, report.Checkpoint.GetWorkDone()) {
+		return p.migrations.AbortStaleHandoff(now, old)
+	}
+	task := lifecycle.CopyTask(old)
+	task.TransferredBytes += report.TransferredBytes
+	transaction := p.committer.NewTransaction(now, task)
+	if refusal := p.replicas.AddCheckpoint(transaction, task, report.Checkpoint, report.Receipts); refusal != nil {
+		return refusal
+	}
+	if report.MoveAttempt != 0 {
+		if refusal := p.migrations.TransferOwnership(transaction, task); refusal != nil {
+			return refusal
+		}
+	}
+	return p.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+// recordReplicaFailure replaces a replica that cannot store its object, and counts the failure against the cells.
+func (p *Planner) recordReplicaFailure(now int64, cellName string, report *ledgerpb.ReplicaFailureReport) *ledgerpb.Result {
+	result := p.replicas.ReplaceFailedReplica(now, cellName, report)
+	if result.Refusal != ledgerpb.Refusal_REFUSAL_CONFLICT {
+		p.liveness.RecordCopyFailure(now, cellName, report.FailedCell, report.ObjectId)
+	}
+	return result
 }

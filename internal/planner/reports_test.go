@@ -5,6 +5,7 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 func TestFailedAttemptIsRetriedUnderNewEpoch(t *testing.T) {
@@ -29,7 +30,7 @@ func TestLostProgressExtendsReservationAheadOfBookedTask(t *testing.T) {
 	s.advance(10 * second)
 
 	s.execute(s.newProgressCommand(task, 1800*watt*5*second))
-	expectEqual(t, "window end", s.expectDecision("behind", accepted, "RESERVATION_EXTENDED").WindowEnd, s.now+15*second+profilePadding)
+	expectEqual(t, "window end", s.expectDecision("behind", accepted, "RESERVATION_EXTENDED").WindowEnd, s.now+15*second+lifecycle.ProfilePadding)
 	s.advance(2 * minute)
 	s.expectStatus("booked", pb.Status_STATUS_SUCCEEDED)
 }
@@ -54,12 +55,12 @@ func TestOverrunIsExtendedUpToMaxDuration(t *testing.T) {
 	began := s.now
 	s.submit("a", 100, 10*second, hour, func(spec *pb.Spec) { spec.MaxDuration = 30 * second })
 	for s.tasks["a"].Status == pb.Status_STATUS_STARTED && s.now < began+minute {
-		if s.advance(100); computeRemainingWork(s.now, s.tasks["a"]) == 0 {
+		if s.advance(100); lifecycle.ComputeRemainingWork(s.now, s.tasks["a"]) == 0 {
 			s.execute(s.newProgressCommand(s.tasks["a"], 100*watt*(s.now-began)))
 		}
 	}
 	s.expectStatus("a", pb.Status_STATUS_FAILED)
-	expectEqual(t, "run time", s.now-began, 30*second+ledger.OverrunGrace+profilePadding)
+	expectEqual(t, "run time", s.now-began, 30*second+ledger.OverrunGrace+lifecycle.ProfilePadding)
 }
 
 func TestLateExitIsCreditedAtItsOwnTime(t *testing.T) {

@@ -1,6 +1,9 @@
 package planner
 
-import "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
 
 // Limits on the restarts of one task that count as no attempt.
 const (
@@ -45,7 +48,7 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 
 // computeRestartSlack returns for how long the task could wait before it repeats the work since its checkpoint.
 func computeRestartSlack(now int64, task *ledgerpb.Task) int64 {
-	return computeExpiry(&ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}) - now
+	return lifecycle.ComputeExpiry(&ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}) - now
 }
 
 // getReadyTime returns the time before which the task, which has no reservation, does not wait for free load.

@@ -8,6 +8,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
 // RewindTime sets the ledger's time back to now, and reports whether it has. Every reservation was
@@ -18,29 +19,31 @@ func (p *Planner) RewindTime(now int64) bool {
 	wrongTime := p.state.Time()
 	for _, task := range p.state.Tasks() {
 		if task.Cell != "" || task.Restart != nil {
-			_ = p.commit(p.newTransaction(wrongTime, releaseReservation(wrongTime, now, task)))
+			_ = p.committer.CommitTasks(wrongTime, releaseReservation(wrongTime, now, task))
 		}
 	}
 	for _, cell := range slices.Collect(p.state.Cells("")) {
-		p.custodian.commitCell(wrongTime, rewindCell(wrongTime, now, cell.Record))
+		p.committer.CommitCell(wrongTime, rewindCell(wrongTime, now, cell.Record))
 	}
-	transaction := p.newTransaction(now)
+	transaction := p.committer.NewTransaction(now)
 	transaction.RewindsTime = true
-	p.audit = &ledgerpb.AuditRecord{Actor: "umbra", Action: "RewindTime", Target: fmt.Sprint(time.Duration(now-wrongTime) * time.Millisecond)}
-	return p.commit(transaction) == nil
+	p.committer.Audit = &ledgerpb.AuditRecord{Actor: "umbra", Action: "RewindTime", Target: fmt.Sprint(time.Duration(now-wrongTime) * time.Millisecond)}
+	return p.committer.Commit(transaction) == nil
 }
 
 // releaseReservation returns the next revision of old, which holds nothing that was planned for wrongTime.
 func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task {
-	task := copyTask(old)
+	task := lifecycle.CopyTask(old)
 	task.WorkDone = min(ledger.EstimateWorkDone(old, wrongTime), max(old.WorkDone, ledger.ComputeTotalWork(old)-1))
-	task.WorkTime, task.Reservation, task.Move = now, nil, nil
+	task.WorkTime = now
+	task.Reservation = nil
+	task.Move = nil
 	if restart := old.Restart; restart != nil {
 		task.Restart = &ledgerpb.Restart{Count: restart.Count, NotBefore: min(restart.NotBefore, now)}
 	}
-	if isBooked(old) {
+	if ledger.HasAdvanceReservation(old) {
 		task.Cell = ""
-		decideWithCause(now, task, cause{reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED})
+		lifecycle.DecideTask(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED})
 	}
 	return task
 }
@@ -48,7 +51,7 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 // rewindCell returns a copy of old whose limits hold at now. The forecast up to wrongTime
 // was discarded, so the lowest known limit applies until the next publication.
 func rewindCell(wrongTime, now int64, old *ledgerpb.Cell) *ledgerpb.Cell {
-	record := copyCell(old)
+	record := lifecycle.CopyCell(old)
 	if len(old.Limits) > 0 {
 		lowest := &ledgerpb.LimitStep{Start: now, Power: old.Limits[0].Power, Heat: old.Limits[0].Heat}
 		for _, step := range old.Limits {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -34,7 +35,7 @@ func applyFall(limit timeline.Load, previous, step *ledgerpb.LimitStep) timeline
 }
 
 // findUnobservedRise returns when the cell's limits first exceed findObservedLimit, or Never. A cell that
-// is not connected would not hear of any shedding, so it keeps its forecast until it returns.
+// is not connected would not receive any shedding, so it keeps its forecast until it returns.
 func findUnobservedRise(cell *ledgerpb.Cell) int64 {
 	if cell.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED {
 		return Never
@@ -62,7 +63,7 @@ func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {
 // withdrawRises removes every rise from the limits of a cell that has not observed one in time.
 // Its next publication replaces the limits as usual.
 func (p *Planner) withdrawRises(now int64, cell *cellEntry) {
-	record := copyCell(cell.Record)
+	record := lifecycle.CopyCell(cell.Record)
 	ceiling := findObservedLimit(record, now)
 	record.Limits = nil
 	for _, step := range cell.Record.Limits[findLimitIndex(cell.Record.Limits, now):] {

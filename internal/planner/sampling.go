@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -12,26 +13,27 @@ const (
 	maxPackedTasks = 128
 )
 
-// In a fleet of minBurstCellCount cells or more, a cell is rarely in the CPU's
-// cache. Up to maxBurstLength tasks of one millisecond then share a cell.
+// In a fleet of minBatchingCellCount cells or more, a cell is rarely in the CPU's
+// cache. Up to maxPlacementBatchLength tasks of one millisecond then share a cell.
 const (
-	minBurstCellCount = 1024
-	maxBurstLength    = 16
+	minBatchingCellCount    = 1024
+	maxPlacementBatchLength = 16
 )
 
-// burst is the cell that the last sample chose for a task without constraints.
-type burst struct {
+// placementBatch is the cell that the last sample chose for a task without constraints.
+type placementBatch struct {
 	cell   *cellEntry
 	time   int64
 	length int
 }
 
-// continueBurst returns the cell to try first for an unconstrained task, or nil.
-func (f *fleet) continueBurst(now int64) *cellEntry {
-	if f.burst.length++; f.burst.time != now || f.burst.length >= maxBurstLength || len(f.all.members) < minBurstCellCount {
+// continuePlacementBatch returns the cell to try first for an unconstrained task, or nil.
+func (f *fleet) continuePlacementBatch(now int64) *cellEntry {
+	f.placementBatch.length++
+	if f.placementBatch.time != now || f.placementBatch.length >= maxPlacementBatchLength || len(f.all.members) < minBatchingCellCount {
 		return nil
 	}
-	return f.burst.cell
+	return f.placementBatch.cell
 }
 
 // sampler chooses the cells that a search tries, so that the cost of a search
@@ -39,7 +41,7 @@ func (f *fleet) continueBurst(now int64) *cellEntry {
 //
 //  1. The fullest cells with enough free load (best fit), which keeps others
 //     empty. It does so only while large tasks are live, because spreading
-//     otherwise leaves every cell the most room for a cut.
+//     otherwise leaves every cell the most headroom for a cut.
 //  2. The emptiest cells.
 //  3. Pseudorandom cells, where load may be free later.
 type sampler struct {
@@ -51,7 +53,7 @@ type sampler struct {
 
 // sampleCells calls visit for up to count distinct schedulable cells that the
 // task may use, until visit returns true. With isForNow, it stops early if
-// no cell has room at present.
+// no cell has capacity at present.
 func (f *fleet) sampleCells(now int64, task *ledgerpb.Task, count int, isForNow bool, visit func(*cellEntry) bool) {
 	// The present load says little about a task that starts later.
 	if task.Spec.EarliestStart > now+freeWindow {
@@ -98,17 +100,17 @@ func (f *fleet) sampleRandomCells(now int64, task *ledgerpb.Task, count int, vis
 func (f *fleet) newSampler(now int64, task *ledgerpb.Task) sampler {
 	f.rankCells(now)
 	f.sampleCount++
-	return sampler{fleet: f, seed: int(hashID(task.Id + hashID(uint64(now))))}
+	return sampler{fleet: f, seed: int(replication.HashID(task.Id + replication.HashID(uint64(now))))}
 }
 
 func getLoadBucket(load timeline.Load) int { return getBucket(min(load.Power, load.Heat)) }
 
 // visitFullest visits about count cells, two from each bucket from lowestBucket upward.
 func (s *sampler) visitFullest(index *loadIndex, lowestBucket, count int, visit func(*cellEntry) bool) bool {
-	visitUnlessCrowded := func(cell *cellEntry) bool { return cell.TaskCount() < maxPackedTasks && visit(cell) }
+	visitUnlessFull := func(cell *cellEntry) bool { return cell.TaskCount() < maxPackedTasks && visit(cell) }
 	end := s.remaining - count
 	for bucket := index.findNext(lowestBucket); bucket < bucketCount && s.remaining > end; bucket = index.findNext(bucket + 1) {
-		if s.visitSome(index.buckets[bucket], 2, visitUnlessCrowded) {
+		if s.visitSome(index.buckets[bucket], 2, visitUnlessFull) {
 			return true
 		}
 	}
@@ -136,7 +138,8 @@ func (s *sampler) visitSome(cells []*cellEntry, count int, visit func(*cellEntry
 		cell := cells[(s.seed+position*(len(cells)/count))%len(cells)]
 		if cell.sampledAt != s.fleet.sampleCount && cell.positions[fleetLevel].isPresent {
 			cell.sampledAt = s.fleet.sampleCount
-			if s.remaining--; visit(cell) {
+			s.remaining--
+			if visit(cell) {
 				return true
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -160,7 +161,9 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 // getShareLoad returns what a job with a reservation counts against its tenant's share.
 func getShareLoad(spec *ledgerpb.Spec) timeline.Load {
 	load := ledger.GetInstanceFootprint(spec)
-	load.Power, load.Heat, load.Storage = spec.Power, spec.Heat, ledger.RequiredCopies*ledger.ComputeReservedBytes(spec)
+	load.Power = spec.Power
+	load.Heat = spec.Heat
+	load.Storage = ledger.RequiredCopies * ledger.ComputeReservedBytes(spec)
 	return load
 }
 
@@ -224,11 +227,11 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 }
 
 // computeShare returns the share of the fleet's power that owner has when it
-// competes with applicant, which may be about to get its first task.
-func (p *Planner) computeShare(owner, applicant *tenant, minPercent int64) int64 {
+// competes with preemptor, which may be about to get its first task.
+func (p *Planner) computeShare(owner, preemptor *tenant, minPercent int64) int64 {
 	totalWeight := p.tenants.totalWeight
-	if applicant.liveTasks == 0 {
-		totalWeight += applicant.weight
+	if preemptor.liveTasks == 0 {
+		totalWeight += preemptor.weight
 	}
 	return max(timeline.MulDiv(p.fleet.capacity.Power, owner.weight, totalWeight), p.fleet.capacity.Power/100*min(50, minPercent*owner.weight))
 }
@@ -244,8 +247,8 @@ func (f *fleet) reachesShare(load timeline.Load, powerShare int64) bool {
 	return false
 }
 
-// isCrowdedOut reports whether owner holds less than its share of every resource while another tenant dominates one.
-func (p *Planner) isCrowdedOut(owner *tenant) bool {
+// isBelowFairShare reports whether owner holds less than its share of every resource while another tenant dominates one.
+func (p *Planner) isBelowFairShare(owner *tenant) bool {
 	for resource, largest := range p.tenants.largest {
 		isChecked := resource > 0 && largest == p.tenants.largest[resource-1]
 		if largest != nil && largest != owner && !isChecked && p.fleet.reachesShare(largest.reserved, 1+p.computeShare(largest, owner, minDominantPercent)) {
@@ -256,7 +259,7 @@ func (p *Planner) isCrowdedOut(owner *tenant) bool {
 }
 
 // isWithinCriticalShare reports whether the critical tasks of owner and of all tenants, apart from ownUsage, are within their caps.
-func (p *Planner) isWithinCriticalShare(owner, applicant *tenant, ownUsage timeline.Load) bool {
+func (p *Planner) isWithinCriticalShare(owner, preemptor *tenant, ownUsage timeline.Load) bool {
 	if p.fleet.reachesShare(p.tenants.critical.Minus(ownUsage), p.fleet.capacity.Power/100*maxCriticalPercent) {
 		return false
 	}
@@ -264,30 +267,30 @@ func (p *Planner) isWithinCriticalShare(owner, applicant *tenant, ownUsage timel
 	if limit := p.getQuota(owner.name).criticalPower; limit != 0 {
 		return others.Power == 0 || others.Power < limit
 	}
-	return !p.fleet.reachesShare(others, p.computeShare(owner, applicant, minCriticalSharePercent))
+	return !p.fleet.reachesShare(others, p.computeShare(owner, preemptor, minCriticalSharePercent))
 }
 
-// classify returns the class of the task. Only the tenant's other tasks count
+// classifyTask returns the class of the task. Only the tenant's other tasks count
 // against its share, so one task of any size always has its own priority.
-func (p *Planner) classify(task *ledgerpb.Task, owner *tenant) class {
-	return p.classifyAgainst(task, owner, owner)
+func (p *Planner) classifyTask(task *ledgerpb.Task, owner *tenant) class {
+	return p.classifyTaskAgainst(task, owner, owner)
 }
 
-// classifyAgainst is classify when the tenant applicant asks for room.
-func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant) class {
+// classifyTaskAgainst is classifyTask when the tenant preemptor preempts.
+func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *tenant) class {
 	if ledger.IsOverrunning(task) {
 		return classOverrun
 	}
 	priority, ownUsage := task.Spec.Priority, getUsage(task)
-	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(owner, applicant, ownUsage) {
+	if priority == umbrav1.Priority_PRIORITY_CRITICAL && p.isWithinCriticalShare(owner, preemptor, ownUsage) {
 		return classCritical
 	}
 	usage := owner.started
-	if isBooked(task) {
+	if ledger.HasAdvanceReservation(task) {
 		usage = owner.reserved
 	}
 	switch {
-	case (p.tenants.totalWeight > owner.weight || applicant != owner) && p.fleet.reachesShare(usage.Minus(ownUsage), p.computeShare(owner, applicant, minSharePercent)):
+	case (p.tenants.totalWeight > owner.weight || preemptor != owner) && p.fleet.reachesShare(usage.Minus(ownUsage), p.computeShare(owner, preemptor, minSharePercent)):
 		return classOverShare
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
 		return classBatch
@@ -296,29 +299,29 @@ func (p *Planner) classifyAgainst(task *ledgerpb.Task, owner, applicant *tenant)
 }
 
 // checkQuota returns the quota that a first reservation for the task would exceed, if any.
-func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (cause, bool) {
+func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
 	if holdsReservation(task) {
-		return cause{}, false
+		return lifecycle.Cause{}, false
 	}
-	why, isExceeded := p.getQuota(owner.name).check(task, owner)
+	cause, isExceeded := p.getQuota(owner.name).check(task, owner)
 	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
-		why, isExceeded = cause{umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0}, true
+		cause, isExceeded = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0), true
 	}
 	if isExceeded {
 		p.noteShortfall(owner.name, shortfall{})
 	}
-	return why, isExceeded
+	return cause, isExceeded
 }
 
 // check returns the limit that the task would exceed on top of the usage of owner, if any.
-func (limits quota) check(task *ledgerpb.Task, owner *tenant) (cause, bool) {
+func (limits quota) check(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
 	const reason = umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED
 	if available := limits.runningPower - owner.reserved.Power; limits.runningPower > 0 && task.Spec.Power > available {
-		return cause{reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)}, true
+		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, max(0, available)), true
 	}
 	work := computeQuotaWork(task)
 	if available := limits.reservedWork/1000 - owner.reservedWork; limits.reservedWork > 0 && work > available {
-		return cause{reason, umbrav1.Resource_RESOURCE_ENERGY, 1000 * work, 1000 * max(0, available)}, true
+		return lifecycle.NewCause(reason, umbrav1.Resource_RESOURCE_ENERGY, 1000*work, 1000*max(0, available)), true
 	}
-	return cause{}, false
+	return lifecycle.Cause{}, false
 }

@@ -6,6 +6,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 )
 
 // asProgram makes the job a program that resumes only from its own calls.
@@ -24,7 +25,7 @@ func withGracePeriod(gracePeriod int64) specOption {
 func (s *testShard) drain(cell string) {
 	s.Helper()
 	s.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: cell, Draining: true}}})
-	s.advance(scanInterval)
+	s.advance(commit.ScanInterval)
 }
 
 // handOff reports the final checkpoint of a move, which covers savedTime of the job's run time.
@@ -255,12 +256,12 @@ func TestPreemptionCommitsOnlyWithItsMove(t *testing.T) {
 	t.Errorf("task = %v, expected one transaction with its move and the preemption", s.tasks["critical"])
 }
 
-func TestNewLeaderForgetsMoveRetryTimesAndMassSilence(t *testing.T) {
+func TestNewLeaderForgetsMoveRetryTimes(t *testing.T) {
 	s := newTestShard(t, 3, 2)
 	task := s.submit("a", 100, minute, hour, onCell("p0-c0"))
-	s.planner.custodian.moveRetryTimes[task.Id], s.planner.custodian.isMassSilence = s.now+hour, true
+	s.planner.migrations.AbortStaleHandoff(s.now, task)
+	expectEqual(t, "has a retry time", s.planner.migrations.GetRetryTime(task.Id) > s.now, true)
 	s.planner.BecomeLeader(s.now)
-	expectEqual(t, "isMassSilence", s.planner.custodian.isMassSilence, false)
 	s.drain("p0-c0")
 	expectEqual(t, "has a move", s.tasks["a"].Move != nil, true)
 }

@@ -21,7 +21,7 @@ func (s *testShard) publishEdited(edit func(*pb.Telemetry)) {
 // TestFreedCapacityStartsWaitingWork covers the causes that concern power. These are the others.
 func TestWaitingWorkStartsWhenItsObstacleEnds(t *testing.T) {
 	restoreTelemetry := func(s *testShard) { s.publish("p0-c0", 2000) }
-	for name, obstacle := range map[string]struct{ begin, end func(*testShard) }{
+	for name, blockingCause := range map[string]struct{ begin, end func(*testShard) }{
 		"drain":           {func(s *testShard) { s.setDraining("p0-c0", true) }, func(s *testShard) { s.setDraining("p0-c0", false) }},
 		"degradation":     {func(s *testShard) { s.publishEdited(func(m *pb.Telemetry) { m.Degraded = true }) }, restoreTelemetry},
 		"heat limit":      {func(s *testShard) { s.publishEdited(func(m *pb.Telemetry) { m.HeatLimit = 300 * watt }) }, restoreTelemetry},
@@ -51,13 +51,13 @@ func TestWaitingWorkStartsWhenItsObstacleEnds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestShard(t, 1, 1)
-			obstacle.begin(s)
+			blockingCause.begin(s)
 			s.advance(10 * second)
 			s.submit("waiting", 1500, minute, 10*minute)
 			s.advance(minute)
 			s.expectStatus("waiting", pb.Status_STATUS_PENDING)
 
-			obstacle.end(s)
+			blockingCause.end(s)
 			s.advance(100)
 			if task := s.tasks["waiting"]; !ledger.IsStarted(task) {
 				t.Errorf("task = %v, expected it to have started", task)

@@ -1,0 +1,137 @@
+package lifecycle
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Cause is a reason code with its quantities, which are in the unit of resource.
+type Cause struct {
+	Reason               umbrav1.ReasonCode
+	Resource             umbrav1.Resource
+	Requested, Available int64
+}
+
+// NewCause returns a cause with quantities.
+func NewCause(reason umbrav1.ReasonCode, resource umbrav1.Resource, requested, available int64) Cause {
+	return Cause{reason, resource, requested, available}
+}
+
+// GetCause returns the cause of the task's present decision.
+func GetCause(task *ledgerpb.Task) Cause {
+	decision := task.Decision
+	return Cause{decision.GetReason(), decision.GetResource(), decision.GetRequested(), decision.GetAvailable()}
+}
+
+// WithReason returns the same quantities under another code, or none if they would
+// contradict it: every code but WITHIN_BUDGET states that its resource falls short.
+func (c Cause) WithReason(reason umbrav1.ReasonCode) Cause {
+	if isShortfall := c.Available < c.Requested; isShortfall == (reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET) {
+		return Cause{Reason: reason}
+	}
+	c.Reason = reason
+	return c
+}
+
+// shortfallCauses has the reason code and the public name of each resource.
+var shortfallCauses = [timeline.ResourceCount]Cause{
+	timeline.Power:   {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_POWER, Resource: umbrav1.Resource_RESOURCE_POWER},
+	timeline.Heat:    {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_HEAT, Resource: umbrav1.Resource_RESOURCE_HEAT},
+	timeline.Memory:  {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY, Resource: umbrav1.Resource_RESOURCE_MEMORY},
+	timeline.Storage: {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE, Resource: umbrav1.Resource_RESOURCE_STORAGE},
+	timeline.Slots:   {Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, Resource: umbrav1.Resource_RESOURCE_JOB_SLOTS},
+}
+
+// ToCause returns the cause that describes shortfall, and false if there is no shortfall.
+func ToCause(shortfall timeline.Shortfall) (Cause, bool) {
+	if !shortfall.IsFound() {
+		return Cause{}, false
+	}
+	result := shortfallCauses[shortfall.Resource]
+	result.Requested, result.Available = shortfall.Requested, max(0, shortfall.Available)
+	return result, true
+}
+
+// DecideTask gives task, a new record, its next decision, derived from its status and reservation.
+// A task without a reservation is waitlisted, and its window is the latest one that meets the deadline.
+func DecideTask(now int64, task *ledgerpb.Task, cause Cause) {
+	decision := AddDecision(now, task, umbrav1.Outcome_OUTCOME_DEFERRED, cause)
+	decision.Cell = task.Cell
+	if GetReservationEnd(task) <= now {
+		decision.WindowStart, decision.WindowEnd = max(now, ComputeLatestStart(task)), task.Spec.Deadline
+		return
+	}
+	start := task.Reservation[0].Start
+	decision.WindowStart = start
+	decision.WindowEnd = GetReservationEnd(task)
+	decision.WindowReserved = true
+	decision.Changes = listChanges(now, task)
+	if !ledger.IsStarted(task) && start > task.Spec.EarliestStart {
+		return
+	}
+	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED
+	if len(decision.Changes) == 0 {
+		return
+	}
+	decision.Outcome = umbrav1.Outcome_OUTCOME_ACCEPTED_WITH_CHANGES
+	if change := decision.Changes[0]; cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET &&
+		change.Kind == umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL {
+		decision.Reason, decision.Resource = umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH, umbrav1.Resource_RESOURCE_BANDWIDTH
+		decision.Available = ComputePeriodicRate(task.Spec, change.Granted)
+		// Both rates are rounded down, so those of two close intervals may be equal.
+		decision.Requested = max(ComputePeriodicRate(task.Spec, change.Requested), decision.Available+1)
+	}
+}
+
+// AddDecision gives task, a new record, its next decision, and returns that for the caller to complete.
+func AddDecision(now int64, task *ledgerpb.Task, outcome umbrav1.Outcome, cause Cause) *ledgerpb.Decision {
+	task.Decision = &ledgerpb.Decision{
+		Version: task.Decision.GetVersion() + 1, Outcome: outcome, DecidedAt: now,
+		Reason: cause.Reason, Resource: cause.Resource, Requested: cause.Requested, Available: cause.Available,
+	}
+	return task.Decision
+}
+
+// listChanges returns how the task's reservation, from now on, and its checkpoint interval differ from its request.
+func listChanges(now int64, task *ledgerpb.Task) []*ledgerpb.DecisionChange {
+	spec := task.Spec
+	lowestPower, suspendedTime, previousEnd := spec.Power, int64(0), task.Reservation[0].Start
+	if ledger.IsStarted(task) && previousEnd > now+StartLead {
+		previousEnd = now
+	}
+	for _, segment := range task.Reservation {
+		if segment.End > now {
+			lowestPower = min(lowestPower, segment.Power)
+			suspendedTime += max(0, segment.Start-max(now, previousEnd))
+		}
+		previousEnd = segment.End
+	}
+	var changes []*ledgerpb.DecisionChange
+	if lowestPower < spec.Power {
+		changes = append(changes, &ledgerpb.DecisionChange{
+			Kind: umbrav1.ChangeKind_CHANGE_KIND_REDUCED_POWER, Requested: spec.Power, Granted: lowestPower,
+		})
+	}
+	if suspendedTime > 0 {
+		changes = append(changes, &ledgerpb.DecisionChange{Kind: umbrav1.ChangeKind_CHANGE_KIND_PLANNED_SUSPENSION, Granted: suspendedTime})
+	}
+	if hasLongerInterval(task) {
+		changes = append(changes, &ledgerpb.DecisionChange{
+			Kind: umbrav1.ChangeKind_CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL, Requested: GetDesiredInterval(spec), Granted: task.CheckpointInterval,
+		})
+	}
+	return changes
+}
+
+// IsAwaitingApproval reports whether the task waits for an operator.
+func IsAwaitingApproval(task *ledgerpb.Task) bool {
+	return task.Decision.GetOutcome() == umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL
+}
+
+// HasLostReservation reports whether the task's last decision took its reservation for another task or a lower limit.
+func HasLostReservation(task *ledgerpb.Task) bool {
+	reason := task.Decision.GetReason()
+	return reason == umbrav1.ReasonCode_REASON_CODE_PREEMPTED || reason == umbrav1.ReasonCode_REASON_CODE_LIMIT_REDUCED
+}

@@ -1,0 +1,46 @@
+package lifecycle
+
+import (
+	"reflect"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// populateFields gives every exported field of record a value other than zero.
+func populateFields[R proto.Message](record R) R {
+	for field, value := range reflect.ValueOf(record).Elem().Fields() {
+		switch {
+		case !field.IsExported():
+		case value.CanInt():
+			value.SetInt(1)
+		case value.CanUint():
+			value.SetUint(1)
+		case value.Kind() == reflect.Pointer:
+			value.Set(reflect.New(field.Type.Elem()))
+		case value.Kind() == reflect.Slice && field.Type.Elem().Kind() != reflect.Pointer:
+			value.Set(reflect.MakeSlice(field.Type, 1, 1))
+		case value.Kind() == reflect.Slice:
+			value.Set(reflect.Append(value, reflect.New(field.Type.Elem().Elem())))
+		case value.Kind() == reflect.Bool:
+			value.SetBool(true)
+		default:
+			value.SetString("text")
+		}
+	}
+	return record
+}
+
+func TestRecordCopiesKeepEveryField(t *testing.T) {
+	cell := populateFields(&ledgerpb.Cell{})
+	if actual := CopyCell(cell); !proto.Equal(actual, cell) {
+		t.Errorf("copyCell = %v, expected %v", actual, cell)
+	}
+	task := populateFields(&ledgerpb.Task{})
+	actual := CopyTask(task)
+	if task.Revision++; !proto.Equal(actual, task) {
+		t.Errorf("copyTask = %v, expected %v", actual, task)
+	}
+}

@@ -1,0 +1,58 @@
+package lifecycle
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Placement is a profile that fits on a cell and finishes a task by its deadline.
+type Placement struct {
+	Cell    *ledger.Cell
+	Profile []*ledgerpb.Segment
+}
+
+// AppendGrants appends the parts of segments from now on to profile.
+func AppendGrants(profile []timeline.Grant, segments []*ledgerpb.Segment, now int64) []timeline.Grant {
+	for _, segment := range segments {
+		if segment.End > now {
+			profile = append(profile, timeline.Grant{
+				Start: max(now, segment.Start), End: segment.End, Load: timeline.Load{Power: segment.Power, Heat: segment.Heat},
+			})
+		}
+	}
+	return profile
+}
+
+// ToSegments converts a profile to its stored form.
+func ToSegments(profile []timeline.Grant) []*ledgerpb.Segment {
+	var segments []*ledgerpb.Segment
+	var storage []ledgerpb.Segment
+	if len(profile) == 1 {
+		// The usual profile takes one allocation, and one cache miss to read.
+		block := new(struct {
+			segments [1]*ledgerpb.Segment
+			storage  [1]ledgerpb.Segment
+		})
+		segments, storage = block.segments[:], block.storage[:]
+	} else if len(profile) > 1 {
+		segments, storage = make([]*ledgerpb.Segment, len(profile)), make([]ledgerpb.Segment, len(profile))
+	}
+	for index, grant := range profile {
+		segment := &storage[index]
+		segment.Start = grant.Start
+		segment.End = grant.End
+		segment.Power = grant.Load.Power
+		segment.Heat = grant.Load.Heat
+		segments[index] = segment
+	}
+	return segments
+}
+
+// GetReservationEnd returns the end of the task's reservation, or 0 if it has none.
+func GetReservationEnd(task *ledgerpb.Task) int64 {
+	if len(task.Reservation) == 0 {
+		return 0
+	}
+	return task.Reservation[len(task.Reservation)-1].End
+}

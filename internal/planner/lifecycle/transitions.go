@@ -1,0 +1,99 @@
+package lifecycle
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// MinOverrunStep is the least run time, in milliseconds, that an overrunning job accepts. It is all
+// the work that the job has while it waits, so it is rejected only shortly before its deadline.
+const MinOverrunStep = 1_000
+
+// ReplaceProfile replaces the reservation of task, a new record of a started
+// task, from now on. profile may be empty.
+func ReplaceProfile(now int64, task *ledgerpb.Task, profile []timeline.Grant) {
+	running := ledger.FindSegment(task.Reservation, now)
+	task.WorkDone = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task)))
+	task.WorkTime = max(task.WorkTime, now)
+	task.Reservation = ToSegments(profile)
+	// An unchanged grant keeps its start, so an agent whose clock is behind sees no gap.
+	if running != nil && len(profile) > 0 && profile[0].Start == now && profile[0].Load.Power == running.Power {
+		task.Reservation[0].Start = running.Start
+	}
+}
+
+// TrimOverrun lowers the extra work of task, a new record, to MinOverrunStep beyond workDone, if it may overrun.
+func TrimOverrun(task *ledgerpb.Task, workDone int64) {
+	if spec := task.Spec; spec.MayOverrun {
+		task.ExtraWork = min(task.ExtraWork, max(spec.Power*ledger.OverrunGrace, workDone+spec.Power*(MinOverrunStep-spec.Duration)))
+	}
+}
+
+// WithdrawReservation takes the reservation from task, a new record. An instance stays on its cell if it may be suspended.
+func WithdrawReservation(now int64, task *ledgerpb.Task) {
+	if ledger.IsStarted(task) && !task.Spec.ForbidSuspension {
+		ReplaceProfile(now, task, nil)
+	} else {
+		ReleaseCell(now, task)
+	}
+}
+
+// ReleaseCell makes task, a new record, pending without a cell, and fences its instance if it has one.
+func ReleaseCell(now int64, task *ledgerpb.Task) {
+	if ledger.IsStarted(task) {
+		FenceInstance(now, task)
+	}
+	task.Status = ledgerpb.Status_STATUS_PENDING
+	task.Cell, task.Reservation = "", nil
+}
+
+// FenceInstance ends the epoch of task, a new record, and returns its progress to its
+// checkpoint. The work since then is neither billed nor counted against max_duration.
+func FenceInstance(now int64, task *ledgerpb.Task) {
+	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
+	TrimOverrun(task, task.WorkDone)
+	task.Epoch++
+	task.Move = nil
+}
+
+// WithoutMove returns the next revision of old, with its move aborted.
+func WithoutMove(old *ledgerpb.Task) *ledgerpb.Task {
+	task := CopyTask(old)
+	task.Move = nil
+	return task
+}
+
+// DeferOrReject gives task, a new record, its next decision: a rejection if it has no reservation and has expired.
+func DeferOrReject(now int64, task *ledgerpb.Task, cause Cause) {
+	if len(task.Reservation) == 0 && now >= ComputeExpiry(task) {
+		RejectTask(now, task, cause)
+	} else {
+		DecideTask(now, task, cause)
+	}
+}
+
+// FinishTask gives task, a new record, a final status and releases what it holds.
+func FinishTask(now int64, task *ledgerpb.Task, status ledgerpb.Status) {
+	task.WorkDone, task.WorkTime = max(task.WorkDone, min(ledger.EstimateWorkDone(task, now), ledger.ComputeTotalWork(task))), now
+	task.Status = status
+	task.FinishedAt = now
+	task.Reservation = nil
+	task.Move = nil
+	if task.StartedAt == 0 {
+		task.Cell = ""
+	}
+}
+
+// RejectTask finishes task, a new record, and returns its rejection for the caller to add suggestions.
+// The work after its checkpoint is discarded, and so is not billed.
+func RejectTask(now int64, task *ledgerpb.Task, cause Cause) *ledgerpb.Decision {
+	if cause.Reason == umbrav1.ReasonCode_REASON_CODE_WITHIN_BUDGET {
+		// No budget has kept the task waiting, so only its time has run out.
+		cause = Cause{Reason: umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE}
+	}
+	FinishTask(now, task, ledgerpb.Status_STATUS_REJECTED)
+	task.WorkDone = task.Checkpoint.GetWorkDone()
+	return AddDecision(now, task, umbrav1.Outcome_OUTCOME_REJECTED, cause)
+}

@@ -1,0 +1,95 @@
+package liveness
+
+import (
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Durations, in milliseconds.
+const (
+	// minOverlap is for how long a cell's agent must outlive the first refusal of another
+	// process to prove that both run. It exceeds the delay of a dead agent's last heartbeat.
+	minOverlap = 1_000
+	// duplicateTimeout without a registration means that a refused process has stopped.
+	duplicateTimeout = 12_000
+)
+
+// maxReplacedBootIDs bounds Cell.replaced_boot_ids, and so the copies of one disk that cannot displace each other.
+const maxReplacedBootIDs = 4
+
+// refusalSpan is the first and the last time at which a second process was refused a cell.
+type refusalSpan struct{ firstAt, lastAt int64 }
+
+// duplicateAgents follows the cells for which two processes have credentials.
+type duplicateAgents struct {
+	// reportedCells holds the cells whose record has a DuplicateAgent.
+	reportedCells btree.Set[string]
+	// refusals is local to one term of leadership.
+	refusals map[string]refusalSpan
+}
+
+// observeCell observes the record of the named cell, which is nil after a deletion.
+func (d *duplicateAgents) observeCell(name string, cell *ledgerpb.Cell) {
+	if cell.GetDuplicateAgent() != nil {
+		d.reportedCells.Insert(name)
+	} else {
+		d.reportedCells.Delete(name)
+	}
+}
+
+// isDuplicateAgent reports whether agent may not replace the agent of the cell, because that one may still run.
+// A new process on the same disk holds its lock, so its predecessor is dead. If the disk
+// was copied instead, that predecessor returns, and is recognized by its boot_id.
+func (m *Monitor) isDuplicateAgent(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) bool {
+	record := cell.Record
+	if record.Agent == nil || record.Agent.BootId == agent.GetBootId() ||
+		record.Agent.DiskId == agent.GetDiskId() && !slices.Contains(record.ReplacedBootIds, agent.GetBootId()) {
+		return false
+	}
+	if m.isResponsive(now, cell) {
+		return true
+	}
+	return record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && m.getHeartbeatAge(now, cell) < unreachableTimeout ||
+		record.Liveness == ledgerpb.Liveness_LIVENESS_UNREACHABLE && m.reconnection.isActive
+}
+
+// refuseDuplicate refuses agent, and raises the alarm once both processes have proved to run.
+func (m *Monitor) refuseDuplicate(now int64, cell *ledger.Cell, agent *ledgerpb.Agent) *ledgerpb.Result {
+	span, exists := m.duplicates.refusals[cell.Name]
+	if !exists || now-span.lastAt >= duplicateTimeout {
+		span.firstAt = now
+	}
+	span.lastAt = now
+	m.duplicates.refusals[cell.Name] = span
+	if cell.Record.DuplicateAgent == nil && m.heartbeats[cell.Name] >= span.firstAt+minOverlap {
+		record := lifecycle.CopyCell(cell.Record)
+		record.DuplicateAgent = &ledgerpb.DuplicateAgent{Agent: agent, DetectedAt: now}
+		m.committer.CommitCell(now, record)
+	}
+	owner := cell.Record.Agent
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
+		"cell %q belongs to the agent with address=%s disk_id=%d, until that one is silent for %d ms",
+		cell.Name, owner.Address, owner.DiskId, unreachableTimeout)
+}
+
+// recordReplacement notes in record, a new one, that another process replaces previous.
+func (m *Monitor) recordReplacement(record *ledgerpb.Cell, previous *ledgerpb.Agent) {
+	kept := record.ReplacedBootIds[max(0, len(record.ReplacedBootIds)-maxReplacedBootIDs+1):]
+	record.ReplacedBootIds, record.DuplicateAgent = append(slices.Clone(kept), previous.BootId), nil
+	delete(m.duplicates.refusals, record.Name)
+}
+
+// checkDuplicate ends the cell's alarm once the refused process has stopped.
+func (m *Monitor) checkDuplicate(now int64, cell *ledger.Cell) {
+	if cell.Record.DuplicateAgent != nil && now-max(m.duplicates.refusals[cell.Name].lastAt, m.leaderSince) >= duplicateTimeout {
+		record := lifecycle.CopyCell(cell.Record)
+		record.DuplicateAgent = nil
+		m.committer.CommitCell(now, record)
+	}
+}

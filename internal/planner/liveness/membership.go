@@ -1,0 +1,124 @@
+package liveness
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// RegisterAgent connects a cell. An agent that only reconnects commits nothing.
+// One that has restarted gets a new epoch for each instance that it has lost,
+// so it needs no durable record of which epochs it has started.
+func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) *ledgerpb.Result {
+	cell := m.state.Cell(registration.Cell)
+	record := &ledgerpb.Cell{Name: registration.Cell, Platform: registration.Platform}
+	if cell != nil {
+		record = lifecycle.CopyCell(cell.Record)
+	}
+	if record.Agent == nil && m.state.IsReconciling() {
+		record.Reconciliation = ledgerpb.Reconciliation_RECONCILIATION_INVENTORY_DUE
+	}
+	if record.Platform != registration.Platform {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",
+			record.Name, record.Platform, registration.Platform)
+	}
+	if cell != nil && m.isDuplicateAgent(now, cell, registration.Agent) {
+		return m.refuseDuplicate(now, cell, registration.Agent)
+	}
+	m.heartbeats[record.Name] = now
+	previous, agent := record.Agent, registration.Agent
+	if previous.GetSensorLost() {
+		agent = withSensorLost(agent, true)
+	}
+	if record.Liveness == ledgerpb.Liveness_LIVENESS_CONNECTED && proto.Equal(previous, agent) {
+		return &ledgerpb.Result{}
+	}
+	if previous == nil || previous.DiskId != agent.GetDiskId() {
+		record.Incarnation++
+		record.Quarantine = nil
+	}
+	record.Agent = agent
+	if !isFencedForDisk(record) {
+		record.Liveness = ledgerpb.Liveness_LIVENESS_CONNECTED
+	}
+	transaction := m.committer.NewTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	if previous != nil && previous.BootId != record.Agent.GetBootId() {
+		m.recordReplacement(record, previous)
+		transaction.Tasks = m.restartLostInstances(now, cell, registration.Retained)
+	}
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
+}
+
+// restartLostInstances returns the next revisions of the cell's started tasks
+// that are not in retained. Each keeps its reservation, under a new epoch.
+func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, retained []*ledgerpb.Instance) []*ledgerpb.Task {
+	var tasks []*ledgerpb.Task
+	for old := range cell.Tasks() {
+		isRetained := slices.ContainsFunc(retained, func(instance *ledgerpb.Instance) bool {
+			return instance.TaskId == old.Id && instance.Epoch == old.Epoch
+		})
+		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && !isRetained {
+			task := lifecycle.CopyTask(old)
+			lifecycle.FenceInstance(now, task)
+			m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+func withSensorLost(agent *ledgerpb.Agent, isLost bool) *ledgerpb.Agent {
+	changed := &ledgerpb.Agent{}
+	proto.Merge(changed, agent)
+	changed.SensorLost = isLost
+	return changed
+}
+
+// RecordSensorLoss commits whether the cell's agent lacks its sensor.
+func (m *Monitor) RecordSensorLoss(now int64, cellName string, isLost bool) *ledgerpb.Result {
+	cell := m.state.Cell(cellName)
+	if cell == nil || cell.Record.Agent == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q has no registered agent", cellName)
+	}
+	if cell.Record.Agent.SensorLost == isLost {
+		return &ledgerpb.Result{}
+	}
+	record := lifecycle.CopyCell(cell.Record)
+	record.Agent = withSensorLost(record.Agent, isLost)
+	return m.committer.CommitCell(now, record)
+}
+
+// DrainCell begins or ends the drain of a cell.
+func (m *Monitor) DrainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb.Result {
+	cell := m.state.Cell(command.Cell)
+	if cell == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", command.Cell)
+	}
+	record := lifecycle.CopyCell(cell.Record)
+	record.Draining = command.Draining
+	return m.committer.CommitCell(now, record)
+}
+
+// RetireCell deletes a cell that is out of service and empty.
+func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
+	cell := m.state.Cell(name)
+	switch {
+	case cell == nil:
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", name)
+	case ledger.IsDurable(cell.Record):
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q is in service; drain it first", name)
+	case cell.TaskCount() > 0 || cell.ObjectCount() > 0:
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q still has %d tasks and %d copies",
+			name, cell.TaskCount(), cell.ObjectCount())
+	}
+	record := lifecycle.CopyCell(cell.Record)
+	record.Deleted = true
+	return m.committer.CommitCell(now, record)
+}

@@ -1,0 +1,110 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Times, in milliseconds.
+const (
+	// recoveryMargin is the least slack with which a job leaves an unreachable platform to keep its deadline.
+	recoveryMargin = 10_000
+	// recoveryRetryDelay separates two searches for a job that no other cell could take.
+	recoveryRetryDelay = 1_000
+)
+
+// recovery is the time at which a job on an unreachable platform next needs attention.
+type recovery struct {
+	time   int64
+	taskID uint64
+}
+
+func compareRecoveries(a, b recovery) int {
+	return cmp.Or(cmp.Compare(a.time, b.time), cmp.Compare(a.taskID, b.taskID))
+}
+
+// recoverUnreachableCell treats the loss of heartbeats from the cell's whole platform as a link outage,
+// during which jobs keep running. Before the timeout it fences only the jobs that
+// can still finish elsewhere from their checkpoint, but soon cannot.
+func (m *Monitor) recoverUnreachableCell(now int64, cell *ledger.Cell) {
+	timeout := cmp.Or(m.state.Policy().PlatformTimeout, DefaultPlatformTimeout)
+	if m.isMajorityUnreachable {
+		timeout *= sharedOutageFactor
+	}
+	switch heartbeatAge := m.getHeartbeatAge(now, cell); {
+	case heartbeatAge >= timeout:
+		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
+	case heartbeatAge >= m.getCellTimeout() && !m.isMajorityUnreachable:
+		m.recoverDueTasks(now, cell)
+	}
+}
+
+// ExplainUnreachableCell gives task, an uncommitted record of a job on an unreachable cell, that reason under its present outcome and window.
+func (m *Monitor) ExplainUnreachableCell(now int64, task *ledgerpb.Task) {
+	committed := task.Decision
+	decision := lifecycle.AddDecision(now, task, committed.Outcome, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE})
+	decision.Cell, decision.Changes = task.Cell, committed.Changes
+	decision.WindowStart = committed.WindowStart
+	decision.WindowEnd = committed.WindowEnd
+	decision.WindowReserved = committed.WindowReserved
+	if platform := m.state.Cell(task.Cell).Record.Platform; !m.links[platform].isReachable {
+		decision.SilentPlatform = platform
+	}
+}
+
+// recoverDueTasks reads the cell's tasks once for each outage, since an unreachable cell gains none.
+func (m *Monitor) recoverDueTasks(now int64, cell *ledger.Cell) {
+	pending, isListed := m.recoveries[cell.Name]
+	if !isListed {
+		for task := range cell.Tasks() {
+			start, _ := m.computeRecoveryWindow(task)
+			pending = append(pending, recovery{start, task.Id})
+		}
+		slices.SortFunc(pending, compareRecoveries)
+	}
+	for len(pending) > 0 && pending[0].time <= now {
+		next := recovery{m.recoverTask(now, m.state.Task(pending[0].taskID), cell), pending[0].taskID}
+		pending = pending[1:]
+		if next.time != timeline.Forever {
+			index, _ := slices.BinarySearchFunc(pending, next, compareRecoveries)
+			pending = slices.Insert(pending, index, next)
+		}
+		if !m.committer.IsWithinCostLimit() {
+			m.livenessQueue.Push(cell.Name)
+			break
+		}
+	}
+	m.recoveries[cell.Name] = pending
+}
+
+// recoverTask fences task, which may be nil, if it runs on source, is in its recovery window and
+// fits elsewhere. It returns when to try again, or timeline.Forever.
+func (m *Monitor) recoverTask(now int64, task *ledgerpb.Task, source *ledger.Cell) int64 {
+	if !ledger.IsStarted(task) || task.Cell != source.Name {
+		return timeline.Forever
+	}
+	switch start, end := m.computeRecoveryWindow(task); {
+	case now > end:
+		return timeline.Forever
+	case now < start:
+		return start
+	}
+	if _, found := m.placer.FindPlacement(now, task, lifecycle.ComputeWorkAfterCheckpoint(task), now, nil, func(cell *ledger.Cell) bool { return cell == source }); !found {
+		return now + recoveryRetryDelay
+	}
+	_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	return timeline.Forever
+}
+
+// computeRecoveryWindow returns the last stretch of time in which the task can restart from its checkpoint and finish.
+func (m *Monitor) computeRecoveryWindow(task *ledgerpb.Task) (start, end int64) {
+	runTime := lifecycle.ComputeWorkAfterCheckpoint(task)/task.Spec.Power + m.replicas.EstimateTransferTime(task.Cell, lifecycle.GetContentBytes(task.Checkpoint.GetContent()))
+	end = task.Spec.Deadline - runTime
+	return end - recoveryMargin - runTime/10, end
+}

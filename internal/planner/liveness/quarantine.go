@@ -1,0 +1,227 @@
+package liveness
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Durations, in milliseconds.
+const (
+	// A job that cannot commit waits between minQuarantineWait and maxQuarantineWait for its
+	// cell to recover. Within the former, other cells that share the fault report it too.
+	minQuarantineWait = 1_000
+	maxQuarantineWait = 30_000
+	// sharedRecoveryTime lets the last of many cells with a shared fault report its recovery.
+	sharedRecoveryTime = 5_000
+	// probationDelay ends a quarantine that rests on failures, which only new work can repeat.
+	probationDelay = 60_000
+	// A series of failures counts once it has lasted minSeriesDuration, and ends after maxSeriesGap without one.
+	minSeriesDuration = 2_000
+	maxSeriesGap      = 30_000
+)
+
+// MinSeriesLength failures of one cell, with no success between them, quarantine it.
+const MinSeriesLength = 4
+
+// activity is what a cell can fail at.
+type activity string
+
+const (
+	activityReceive activity = "copies to the cell"
+	activitySend    activity = "copies from the cell"
+	activityJob     activity = "jobs on the cell"
+)
+
+// countRequiredWitnesses returns how many peers or tenants a series must involve, so that one cannot take a
+// healthy cell out of service. One faulty member of a chain makes its sender fail at every other member too.
+func (a activity) countRequiredWitnesses() int {
+	if a == activitySend {
+		return ledger.RequiredCopies
+	}
+	return 2
+}
+
+type seriesKey struct {
+	cell     string
+	activity activity
+}
+
+// failureSeries counts the consecutive failures of one activity.
+type failureSeries struct {
+	count           int
+	firstAt, lastAt int64
+	// witnesses holds at most as many as the activity requires.
+	witnesses []string
+}
+
+// cellHealth follows the cells that send heartbeats but may not work.
+type cellHealth struct {
+	quarantinedCells btree.Set[string]
+	// The rest is local to one term of leadership. sharedFaultAt is the last time at which most cells were quarantined.
+	series        map[seriesKey]failureSeries
+	sharedFaultAt int64
+}
+
+// observeCell observes the record of the named cell, which is nil after a deletion.
+func (h *cellHealth) observeCell(name string, cell *ledgerpb.Cell) {
+	if ledger.IsQuarantined(cell) {
+		h.quarantinedCells.Insert(name)
+	} else {
+		h.quarantinedCells.Delete(name)
+	}
+}
+
+// observeCopies ends the series of each cell that has verified a copy since old. Either record may be nil.
+func (h *cellHealth) observeCopies(old, object *ledgerpb.Object) {
+	if len(h.series) == 0 {
+		return
+	}
+	isNewVersion := ledger.CompareVersions(old.GetContent(), object.GetContent()) != 0
+	for _, replica := range object.GetReplicas() {
+		if replica.Verified && (isNewVersion || !ledger.FindReplica(old, replica.Cell).GetVerified()) {
+			h.recordSuccess(replica.Cell, activityReceive)
+		}
+	}
+}
+
+// observeCheckpoint ends the series of the cell whose copies have led to a new checkpoint. Either record may be nil.
+func (h *cellHealth) observeCheckpoint(old, task *ledgerpb.Task) {
+	if len(h.series) > 0 && old != nil && ledger.HasData(task.GetCheckpoint().GetContent()) &&
+		ledger.CompareVersions(old.Checkpoint.GetContent(), task.Checkpoint.Content) != 0 {
+		h.recordSuccess(old.Cell, activitySend)
+	}
+}
+
+func (h *cellHealth) recordSuccess(cellName string, succeeded activity) {
+	delete(h.series, seriesKey{cellName, succeeded})
+}
+
+// recordFailure counts a failure of the cell, and quarantines the cell if that completes a series.
+// witness is the peer of the failed copy, or the tenant whose job it interrupted.
+func (m *Monitor) recordFailure(now int64, cellName string, failed activity, witness string) {
+	key, cell := seriesKey{cellName, failed}, m.state.Cell(cellName)
+	if cell == nil || !ledger.IsSchedulable(cell.Record) {
+		return
+	}
+	series := m.health.series[key]
+	if series.count == 0 || now-series.lastAt > maxSeriesGap {
+		series = failureSeries{firstAt: now}
+	}
+	series.count++
+	series.lastAt = now
+	if len(series.witnesses) < failed.countRequiredWitnesses() && !slices.Contains(series.witnesses, witness) {
+		series.witnesses = append(series.witnesses, witness)
+	}
+	m.health.series[key] = series
+	if series.count < MinSeriesLength || len(series.witnesses) < failed.countRequiredWitnesses() || now-series.firstAt < minSeriesDuration ||
+		!m.isMinority(m.health.quarantinedCells.Len()+1) {
+		return
+	}
+	delete(m.health.series, key)
+	reason := fmt.Sprintf("%d consecutive %s failed", series.count, failed)
+	m.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: reason, StartedAt: now, ExpiresAt: now + probationDelay})
+}
+
+// RecordJobOutcome judges the cell of task by the exit of its instance. Jobs without data do not test a cell.
+func (m *Monitor) RecordJobOutcome(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport) {
+	if exit.Interrupted {
+		m.recordFailure(now, task.Cell, activityJob, task.Tenant)
+	} else if len(m.health.series) > 0 && ledger.NeedsObject(task.Spec) {
+		m.health.recordSuccess(task.Cell, activityJob)
+		if m.state.Task(task.Id) == nil && exit.Result != nil {
+			m.health.recordSuccess(task.Cell, activitySend)
+		}
+	}
+}
+
+// RecordCopyFailure handles the report of reporter that failedCell did not store a version of the task with the given id.
+func (m *Monitor) RecordCopyFailure(now int64, reporter, failedCell string, taskID uint64) {
+	cell, task := m.state.Cell(reporter), m.state.Task(taskID)
+	switch {
+	case cell == nil || failedCell == "" || failedCell == reporter:
+		// A cell judges its own disk by probes.
+	case !ledger.IsQuarantined(cell.Record):
+		m.recordFailure(now, failedCell, activityReceive, reporter)
+		if failed := m.state.Cell(failedCell); failed != nil && ledger.IsSchedulable(failed.Record) {
+			m.recordFailure(now, reporter, activitySend, failedCell)
+		}
+	case !ledger.HasDiskFault(cell.Record) && ledger.IsStarted(task) && task.Cell == reporter:
+		m.abandonBlockedJob(now, task, cell.Record.Quarantine)
+	}
+}
+
+// RecordDiskStatus begins or ends the quarantine of a cell's disk. fault is empty if the disk works.
+func (m *Monitor) RecordDiskStatus(now int64, cellName, fault string) *ledgerpb.Result {
+	cell := m.state.Cell(cellName)
+	switch {
+	case cell == nil || cell.Record.Agent == nil:
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q has no registered agent", cellName)
+	case ledger.HasDiskFault(cell.Record) == (fault != ""):
+		return commit.EmptyResult
+	case fault == "":
+		return m.commitQuarantine(now, cell, nil)
+	}
+	return m.commitQuarantine(now, cell, &ledgerpb.Quarantine{Reason: fault, StartedAt: now})
+}
+
+func (m *Monitor) commitQuarantine(now int64, cell *ledger.Cell, quarantine *ledgerpb.Quarantine) *ledgerpb.Result {
+	record := lifecycle.CopyCell(cell.Record)
+	record.Quarantine = quarantine
+	return m.committer.CommitCell(now, record)
+}
+
+// isMinority reports whether cellCount faulty cells are few enough to be at fault by themselves.
+// More of them share a cause, and their jobs would fare no better elsewhere.
+func (m *Monitor) isMinority(cellCount int) bool { return 2*cellCount <= m.state.CellCount() }
+
+// checkQuarantine ends a quarantine that has expired. No move can leave a faulty disk, so it
+// restarts the jobs of one elsewhere, and then fences the cell to have its copies replaced.
+func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
+	quarantine := cell.Record.Quarantine
+	if !ledger.HasDiskFault(cell.Record) {
+		if quarantine != nil && now >= quarantine.ExpiresAt {
+			m.commitQuarantine(now, cell, nil)
+		}
+		return
+	}
+	if !m.isMinority(m.health.quarantinedCells.Len()) {
+		m.health.sharedFaultAt = now
+	}
+	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < m.health.sharedFaultAt+sharedRecoveryTime {
+		return
+	}
+	for _, task := range slices.Collect(cell.Tasks()) {
+		if ledger.IsStarted(task) && task.Cell == cell.Name && ledger.NeedsObject(task.Spec) {
+			m.abandonBlockedJob(now, task, quarantine)
+		}
+	}
+	if age := now - quarantine.StartedAt; age >= maxQuarantineWait || cell.JobCount == 0 && age >= m.getCellTimeout() {
+		m.commitLiveness(now, cell, ledgerpb.Liveness_LIVENESS_LOST)
+	}
+}
+
+// abandonBlockedJob requeues a task that cannot commit on its quarantined cell, once it has waited for as long
+// as its unsaved work would take to repeat, or sooner if the restart could not otherwise meet its deadline.
+func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
+	wait := int64(maxQuarantineWait)
+	if start, end := m.computeRecoveryWindow(task); now <= end {
+		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - task.Checkpoint.GetWorkDone()) / task.Spec.Power
+		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
+	}
+	if now-quarantine.StartedAt >= wait {
+		_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
+	}
+}
+
+// isFencedForDisk reports whether heartbeats must not bring the cell back, because its disk is still faulty.
+func isFencedForDisk(cell *ledgerpb.Cell) bool {
+	return cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST && ledger.HasDiskFault(cell)
+}

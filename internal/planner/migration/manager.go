@@ -1,0 +1,110 @@
+// Package migration moves started jobs between cells, and evacuates the cells that drain or fail.
+package migration
+
+import (
+	"github.com/tidwall/btree"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// Placer is what the manager needs of the planner, which documents the methods.
+type Placer interface {
+	FindPlacement(now int64, task *ledgerpb.Task, remainingWork, earliestStart int64, preferredCells []string, isExcluded func(*ledger.Cell) bool) (lifecycle.Placement, bool)
+	FindOverrunPlacement(now int64, task *ledgerpb.Task) (lifecycle.Placement, []*ledgerpb.Task, bool)
+	Requeue(now int64, old *ledgerpb.Task, reason umbrav1.ReasonCode) *ledgerpb.Task
+	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
+}
+
+// Manager starts, completes and aborts the moves of one shard.
+type Manager struct {
+	state     *ledger.State
+	committer *commit.Committer
+	placer    Placer
+	replicas  *replication.Manager
+
+	evacuatingCells btree.Set[string]
+	// evacuationQueue has the cells that a tick must evacuate.
+	evacuationQueue commit.CellQueue
+	moves           btree.Map[uint64, activeMove]
+	// copyingTaskIDs holds, by platform, the tasks that are moving from it with data.
+	copyingTaskIDs map[string]ledger.IDSet
+	// nextMoveID is where the pass over moves continues, or 0. isMovePassDue asks for another after it.
+	nextMoveID    uint64
+	isMovePassDue bool
+	// moveRetryTimes holds the tasks whose move recently failed or found no target. It is local to one term of leadership.
+	moveRetryTimes map[uint64]int64
+}
+
+// NewManager returns a manager that has observed no record.
+func NewManager(state *ledger.State, committer *commit.Committer, placer Placer, replicas *replication.Manager) *Manager {
+	return &Manager{
+		state: state, committer: committer, placer: placer, replicas: replicas,
+		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{},
+	}
+}
+
+// Observe updates the indexes after change was applied or reverted, and observed by the replication manager.
+func (m *Manager) Observe(change *ledger.Change) {
+	for _, cell := range change.Cells {
+		m.observeCell(cell.Old, cell.New)
+	}
+	for _, task := range change.Tasks {
+		if task.New.GetMove() != nil || task.Old.GetMove() != nil {
+			m.observeMove(task.Old, task.New)
+		}
+		if task.New == nil && task.Old != nil {
+			delete(m.moveRetryTimes, task.Old.Id)
+		}
+	}
+}
+
+func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
+	if cell == nil {
+		m.evacuatingCells.Delete(old.Name)
+		return
+	}
+	if !lifecycle.HasAvailabilityChanged(old, cell) {
+		return
+	}
+	if ledger.MustMoveJobs(cell) {
+		m.evacuatingCells.Insert(cell.Name)
+		m.evacuationQueue.Push(cell.Name)
+	} else {
+		m.evacuatingCells.Delete(cell.Name)
+	}
+	m.isMovePassDue = true
+}
+
+// BecomeLeader forgets the retry times of an earlier term.
+func (m *Manager) BecomeLeader() { clear(m.moveRetryTimes) }
+
+// GetRetryTime returns the time before which the task with the given id does not try to move.
+func (m *Manager) GetRetryTime(id uint64) int64 { return m.moveRetryTimes[id] }
+
+// QueueChecks has the next ticks check every move and every evacuating cell.
+func (m *Manager) QueueChecks() {
+	for _, name := range m.evacuatingCells.Keys() {
+		m.evacuationQueue.Push(name)
+	}
+	m.isMovePassDue = true
+}
+
+// Tick aborts the moves that have stalled, and starts those of evacuating cells.
+func (m *Manager) Tick(now int64) {
+	m.abortStalledMoves(now)
+	m.committer.ServeCells(now, &m.evacuationQueue, m.evacuateCell)
+}
+
+// NextWakeTime returns when Tick next has work, apart from QueueChecks.
+func (m *Manager) NextWakeTime() int64 {
+	if !m.evacuationQueue.IsEmpty() || m.isMovePassDue || m.nextMoveID != 0 {
+		return 0
+	}
+	return timeline.Forever
+}

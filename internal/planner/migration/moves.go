@@ -1,0 +1,206 @@
+package migration
+
+import (
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
+)
+
+// A move is aborted after minMoveTimeout milliseconds plus moveTimeoutFactor
+// times the wire time of its own and the earlier moves of its platform. The
+// factor allows for receivers that heat limits to a sixteenth of the link.
+const (
+	minMoveTimeout    = 30_000
+	moveTimeoutFactor = 20
+)
+
+// moveRetryDelay is the milliseconds between two attempts at a move that could not begin.
+const moveRetryDelay = 4 * commit.ScanInterval
+
+// maxMovesPerTick bounds the moves that one tick checks.
+const maxMovesPerTick = 128
+
+// activeMove is what abortStalledMoves compares, so that it need not read the task.
+type activeMove struct {
+	*ledgerpb.Move
+	source string
+}
+
+// observeMove observes the replacement of old by task, of which at least one has a move. Either may be nil.
+func (m *Manager) observeMove(old, task *ledgerpb.Task) {
+	if move := old.GetMove(); move != nil && move.Attempt != task.GetMove().GetAttempt() {
+		m.moves.Delete(old.Id)
+		if platform := m.replicas.FindPlatformOf(old.Cell); platform != nil && len(move.Chain) > 0 {
+			ids := m.copyingTaskIDs[platform.Name]
+			ids.Remove(old.Id)
+			m.copyingTaskIDs[platform.Name] = ids
+			for _, cell := range platform.Cells {
+				if replication.HasJobsToEvacuate(cell) {
+					m.evacuationQueue.Push(cell.Name)
+				}
+			}
+		} else if task.GetCell() == old.Cell && m.evacuatingCells.Contains(old.Cell) {
+			m.evacuationQueue.Push(old.Cell)
+		}
+	}
+	if move := task.GetMove(); move != nil {
+		m.moves.Set(task.Id, activeMove{move, task.Cell})
+		if len(move.Chain) > 0 {
+			platform := m.replicas.FindPlatformOf(task.Cell).Name
+			ids := m.copyingTaskIDs[platform]
+			ids.Add(task.Id)
+			m.copyingTaskIDs[platform] = ids
+		}
+	}
+}
+
+// StartMove begins to move a started task to target. Without a target cell, the
+// move only saves the task's state. displaced holds the next revisions of the tasks
+// that it preempts on target, which commit only with the move. It reports whether the move has begun.
+func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Placement, reason umbrav1.ReasonCode, displaced ...*ledgerpb.Task) bool {
+	task := lifecycle.CopyTask(old)
+	transaction := m.committer.NewTransaction(now, append(displaced, task)...)
+	move := &ledgerpb.Move{Attempt: transaction.Sequence, StartedAt: now, ExpiresAt: now + minMoveTimeout, Reason: reason}
+	task.Move = move
+	if target.Cell != nil {
+		move.Target, move.Reservation = target.Cell.Record.Name, target.Profile
+	}
+	if ledger.NeedsObject(task.Spec) {
+		object := m.replicas.IncludeObject(transaction, task)
+		if !m.chooseChain(now, object, task) {
+			m.moveRetryTimes[task.Id] = now + moveRetryDelay
+			return false
+		}
+		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + task.Spec.StateBytes + lifecycle.SumInputBytes(task.Spec)
+		move.ExpiresAt += moveTimeoutFactor * m.replicas.EstimateTransferTime(task.Cell, byteCount)
+		if task.Spec.StopGracePeriod > 0 {
+			move.ExpiresAt += task.Spec.StopGracePeriod
+			move.GraceDeadline = max(now, lifecycle.ComputeLatestHandoff(now, task)-m.replicas.EstimateTransferTime(task.Cell, m.EstimateMoveBytes(task)))
+		}
+		if target.Cell != nil {
+			move.TransferHeat = m.chooseTransferHeat(task, target.Cell, displaced)
+		}
+	}
+	return m.committer.Commit(transaction) == nil
+}
+
+// chooseChain sets the chain of the task's move, and designates its members in
+// object. It prefers cells that already hold the checkpoint. Any other member
+// first fetches it from them, which spares the source's backplane.
+func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	holders := []string{task.Cell}
+	if task.Move.Target != "" {
+		holders = append(holders, task.Move.Target)
+	}
+	for _, replica := range object.Replicas {
+		if m.state.AreSufficientHolders(holders, task.Cell) {
+			break
+		}
+		extended := append(slices.Clone(holders), replica.Cell)
+		isUseful := len(extended) < ledger.RequiredCopies || m.state.AreSufficientHolders(extended, task.Cell)
+		if isUseful && m.state.HasCopy(replica) && !slices.Contains(holders, replica.Cell) &&
+			replication.CanTakeCopy(now, m.state.Cell(replica.Cell)) && !m.replicas.IsPenalized(now, replica.Cell) {
+			holders = extended
+		}
+	}
+	for !m.state.AreSufficientHolders(holders, task.Cell) {
+		cell := m.replicas.ChooseHolder(now, object, task, holders)
+		if cell == nil || len(holders) > ledger.RequiredCopies {
+			return false
+		}
+		holders = append(holders, cell.Record.Name)
+	}
+	task.Move.Chain = holders[1:]
+	for _, name := range task.Move.Chain {
+		m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
+	}
+	m.replicas.PlanReplicas(now, object, task)
+	return len(task.Move.Chain) > 0
+}
+
+// chooseTransferHeat returns the heat to reserve for reception on the target: an
+// equal share of the link among the moves of a pipeline, or as much as is free.
+func (m *Manager) chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell, displaced []*ledgerpb.Task) int64 {
+	budget := target.Timeline.Clone()
+	for _, revision := range displaced {
+		ledger.AddReservations(&budget, m.state.Task(revision.Id), target.Record.Name, -1)
+		ledger.AddReservations(&budget, revision, target.Record.Name, 1)
+	}
+	ledger.AddReservations(&budget, task, target.Record.Name, 1)
+	freeHeat := budget.MinimumFree(task.Move.StartedAt, task.Move.ExpiresAt).Heat
+	return max(0, min(freeHeat, target.Record.Telemetry.GetTransferHeat()/minConcurrentMoves))
+}
+
+// TransferOwnership ends the source's epoch in the transaction that acknowledges
+// its final checkpoint. task is the new record. It returns a refusal, or nil.
+func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
+	now, move := transaction.Time, task.Move
+	task.MoveCount++
+	if move.Target == "" {
+		lifecycle.ReleaseCell(now, task)
+		m.placer.DecideOrReject(now, task, move.Reason)
+		return nil
+	}
+	if ledger.HasData(task.Checkpoint.Content) && !slices.Contains(task.Checkpoint.Holders, move.Target) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "target cell %q has not verified the checkpoint", move.Target)
+	}
+	lifecycle.FenceInstance(now, task)
+	task.Cell = move.Target
+	task.Reservation = slices.DeleteFunc(slices.Clone(move.Reservation), func(segment *ledgerpb.Segment) bool { return segment.End <= now })
+	m.placer.DecideOrReject(now, task, move.Reason)
+	return nil
+}
+
+// HandleMoveFailure aborts the move that its source reports as failed.
+func (m *Manager) HandleMoveFailure(now int64, cellName string, report *ledgerpb.MoveFailureReport) *ledgerpb.Result {
+	task, refusal := m.committer.FindInstance(cellName, report.Instance)
+	if refusal != nil {
+		return refusal
+	}
+	if task.Move == nil || task.Move.Attempt != report.MoveAttempt {
+		return &ledgerpb.Result{}
+	}
+	if slices.Contains(task.Move.Chain, report.FailedCell) {
+		m.replicas.PenalizeCell(now, report.FailedCell)
+	}
+	m.moveRetryTimes[task.Id] = now + commit.ScanInterval
+	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+}
+
+// abortStalledMoves continues the pass over the moves. It resumes the source
+// of each that has timed out, or that has lost a participant.
+func (m *Manager) abortStalledMoves(now int64) {
+	if m.nextMoveID == 0 {
+		if !m.isMovePassDue {
+			return
+		}
+		m.isMovePassDue = false
+	}
+	isUnavailable := func(name string) bool { return name != "" && !ledger.IsSchedulable(m.state.Cell(name).Record) }
+	var stalledIDs []uint64
+	firstID, checkedCount := m.nextMoveID, 0
+	m.nextMoveID = 0
+	m.moves.Ascend(firstID, func(id uint64, move activeMove) bool {
+		checkedCount++
+		if checkedCount > maxMovesPerTick {
+			m.nextMoveID = id
+		} else if move.ExpiresAt <= now || !lifecycle.IsConnected(m.state, move.source) || isUnavailable(move.Target) || slices.ContainsFunc(move.Chain, isUnavailable) {
+			stalledIDs = append(stalledIDs, id)
+		}
+		return m.nextMoveID == 0
+	})
+	for _, id := range stalledIDs {
+		_ = m.committer.CommitTasks(now, lifecycle.WithoutMove(m.state.Task(id)))
+	}
+}
+
+// AbortStaleHandoff aborts the move of a task for which lifecycle.IsHandoffTooStale holds, and lets it run in place.
+func (m *Manager) AbortStaleHandoff(now int64, task *ledgerpb.Task) *ledgerpb.Result {
+	m.moveRetryTimes[task.Id] = max(now, lifecycle.GetReservationEnd(task)) + moveRetryDelay
+	return m.committer.CommitResult(m.committer.NewTransaction(now, lifecycle.WithoutMove(task)), &ledgerpb.Result{})
+}

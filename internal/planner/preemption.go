@@ -1,0 +1,246 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// maxPreemptionRounds bounds how often planPreemption fits a task again around the candidates that could not yield.
+const maxPreemptionRounds = 3
+
+// maxPreemptionCost ends a search for victims among cells with very many tasks.
+const maxPreemptionCost = 3 * commit.TickCost
+
+// maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
+const maxPostponedVersion = 16
+
+// preemptionLevel is how far a plan may go to free capacity for a task.
+type preemptionLevel int
+
+const (
+	// preemptNone takes only free load, and in a plan that of overrunning jobs.
+	preemptNone preemptionLevel = iota
+	// preemptByDelay changes the profiles of started tasks that still finish in time.
+	preemptByDelay
+	// preemptByRelocation also takes the profile from small tasks that can continue on another cell.
+	preemptByRelocation
+	// preemptByEviction also revokes reservations and takes profiles.
+	preemptByEviction
+)
+
+// findPreemptionPlan returns a plan that preempts others for the task on another cell than
+// its own, or nil. It takes the first plan that costs no task its profile, and
+// otherwise the cheapest.
+func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) *cellPlan {
+	var best *cellPlan
+	remainingAttempts, costLimit := preemptionProbeCount, p.committer.GetCost()+maxPreemptionCost
+	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || level == preemptByRelocation) {
+		remainingAttempts = probeCount
+	}
+	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
+	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
+		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
+			return false
+		}
+		if _, isBlocked := p.checkHost(task, cell); isBlocked || p.mustAvoid(now, task, cell) {
+			return false
+		}
+		if plan := p.newCellPlan(now, cell); plan.planPreemption(task, start, rank, level) && (best == nil || plan.isBetterThan(best)) {
+			best = plan
+			p.scratch.keepPlan()
+		}
+		remainingAttempts--
+		return remainingAttempts == 0 || p.committer.GetCost() >= costLimit ||
+			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
+	})
+	return best
+}
+
+// planPreemption adds the task, which has the class rank, to the plan from earliestStart on, if others can yield to it.
+func (c *cellPlan) planPreemption(task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) bool {
+	if rank == classOverrun {
+		return false
+	}
+	fixed := &c.planner.scratch.budget
+	demand := c.planner.newCellDemand(c.now, task, c.cell)
+	demand.Start = max(demand.Start, earliestStart)
+	c.candidates = slices.DeleteFunc(c.candidates, func(candidate preemptionCandidate) bool {
+		if candidate.task.Id == task.Id {
+			c.budget.RemoveProfile(candidate.profile)
+		}
+		return candidate.task.Id == task.Id
+	})
+	c.rank = rank
+	if demand.Footprint.Slots > 0 {
+		c.addOccupants(demand.Footprint)
+	}
+	c.classifyCandidates(task, demand.Start, level)
+	fixed.CopyFrom(&c.budget, c.now)
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		if candidate.canReschedule {
+			fixed.RemoveProfile(candidate.profile)
+		}
+		if candidate.canEvict && demand.Footprint.Slots > 0 {
+			fixed.RemoveGrant(c.getOccupation(candidate))
+		}
+	}
+	c.reserveGracePeriods(fixed, &demand)
+	for range maxPreemptionRounds {
+		var found bool
+		c.incoming, found = fixed.Fit(&demand, c.incoming)
+		if !found {
+			return false
+		}
+		c.incomingOccupation = demand.GetOccupation(c.incoming)
+		_, lacksCopies := c.planner.replicas.CheckCopyStorage(c.now, task, c.cell.Cell, c.incomingOccupation)
+		if lacksCopies || !c.evictCandidates(task, c.incomingOccupation) {
+			return false
+		}
+		c.budget.AddGrant(c.incomingOccupation)
+		c.budget.AddProfile(c.incoming)
+		if c.resolveOvercommit() {
+			c.countEvictions()
+			return c.droppedPeerWork <= c.estimatePreservedWork(task)
+		}
+		// The candidates that could not yield stay as they are in the next round.
+		for index := range c.candidates {
+			if candidate := &c.candidates[index]; candidate.canReschedule && c.isInOvercommit(candidate) {
+				candidate.canReschedule = false
+				fixed.RemoveProfile(truncateProfile(candidate.original, candidate.graceEnd))
+				fixed.AddProfile(candidate.original)
+			}
+		}
+		for index := range c.candidates {
+			c.resetCandidate(&c.candidates[index])
+		}
+		c.removeIncoming()
+	}
+	return false
+}
+
+// resetCandidate undoes the plan's changes to the candidate.
+func (c *cellPlan) resetCandidate(candidate *preemptionCandidate) {
+	if candidate.eviction != nil {
+		c.budget.AddGrant(c.getOccupation(candidate))
+	}
+	if candidate.isChanged {
+		c.setProfile(candidate, candidate.original)
+	}
+	candidate.isChanged = false
+	candidate.isDropped = false
+	candidate.eviction = nil
+}
+
+func (c *cellPlan) removeIncoming() {
+	c.budget.RemoveProfile(c.incoming)
+	c.budget.RemoveGrant(c.incomingOccupation)
+}
+
+// reserveGracePeriods adds to fixed the grace period of each running candidate that may lose
+// its profile. It adds none if demand would then not fit, so a grace period delays a task but never excludes it.
+func (c *cellPlan) reserveGracePeriods(fixed *timeline.Timeline, demand *timeline.Demand) {
+	for index := range c.candidates {
+		if candidate := &c.candidates[index]; candidate.isRunning && candidate.canLoseProfile && lifecycle.GetGracePeriod(c.now, candidate.task) > 0 {
+			candidate.graceEnd = c.now + lifecycle.GetGracePeriod(c.now, candidate.task)
+			c.graceEnd = max(c.graceEnd, candidate.graceEnd)
+			fixed.AddProfile(truncateProfile(candidate.original, candidate.graceEnd))
+		}
+	}
+	if c.graceEnd == 0 {
+		return
+	}
+	if _, found := fixed.Fit(demand, nil); found {
+		return
+	}
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		fixed.RemoveProfile(truncateProfile(candidate.original, candidate.graceEnd))
+		candidate.graceEnd = 0
+	}
+	c.graceEnd = 0
+}
+
+// estimatePreservedWork returns the work that the task keeps by getting capacity on the plan's cell.
+func (c *cellPlan) estimatePreservedWork(task *ledgerpb.Task) int64 {
+	work := ledger.EstimateWorkDone(task, c.now)
+	if ledger.IsStarted(task) && task.Cell != c.cell.name {
+		work -= lifecycle.EstimateLostWork(c.now, task, lifecycle.InterruptionMove)
+	}
+	return work
+}
+
+// classifyCandidates decides what each candidate gives up for the task, which needs capacity from start on.
+func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level preemptionLevel) {
+	if isRecentlyPreempted(c.now, task) {
+		level = min(level, preemptByDelay)
+	}
+	p, preemptor := c.planner, c.planner.getTenant(task.Tenant)
+	canRelocate := level >= preemptByRelocation && task.Spec.Power-c.budget.At(start).Free().Power <= p.computeRelocatablePower(c.now, task)
+	for index := range c.candidates {
+		candidate := &c.candidates[index]
+		candidate.rank = p.classifyTaskAgainst(candidate.task, p.getTenant(candidate.task.Tenant), preemptor)
+		candidate.setPermissions(c.now, task, c.rank, level)
+		candidate.canEvict = candidate.canLoseProfile && (level != preemptNone || c.evictsOverruns)
+		isProtected := candidate.rank == classCritical || c.rank == classOverShare && candidate.rank != classOverShare
+		if canRelocate && candidate.isRunning && !isProtected && p.isRelocatable(c.now, candidate.task, task) {
+			candidate.isRelocatable = true
+			candidate.canLoseProfile = true
+			candidate.canReschedule = true
+		}
+	}
+}
+
+// isRecentlyPreempted reports whether the task has just lost its reservation to
+// another. It may not evict in turn, so evictions cannot form a cycle.
+func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
+	return task.Decision.GetReason() == umbrav1.ReasonCode_REASON_CODE_PREEMPTED && now < task.Decision.DecidedAt+minRetryDelay
+}
+
+// setPermissions decides what the candidate gives up for a task of the class rank.
+// A started candidate loses its profile only to a critical task, to a tenant within
+// its share if its own is beyond, or to a task that has run for longer. A reserved
+// window also yields to an interrupted task of at least its power.
+func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank class, level preemptionLevel) {
+	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank == classStandard && rank == classBatch
+	switch {
+	case candidate.task.Move != nil:
+	case candidate.rank == classOverrun:
+		candidate.canLoseProfile, candidate.canReschedule = true, true
+	case level == preemptNone:
+	case candidate.isRunning:
+		isOutranked := candidate.rank < rank && (rank == classCritical || candidate.rank == classOverShare)
+		hasRunLess := ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
+		candidate.canLoseProfile = canEvict && (isOutranked || isPeerOrLower && candidate.rank != classCritical && hasRunLess)
+		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
+		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minRun && !isExempt
+	default:
+		isOutranked := candidate.rank < rank && (task.StartedAt == 0 || rank == classCritical || candidate.rank == classOverShare)
+		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != classCritical && candidate.task.Spec.Power <= task.Spec.Power)
+		candidate.canReschedule = candidate.canLoseProfile
+	}
+}
+
+// isBetterThan orders plans for one task by the work that they lose, and then by when it finishes.
+func (c *cellPlan) isBetterThan(other *cellPlan) bool {
+	return cmp.Or(cmp.Compare(c.droppedWork, other.droppedWork), cmp.Compare(getEnd(c.incoming), getEnd(other.incoming)),
+		cmp.Compare(c.changedCount, other.changedCount)) < 0
+}
+
+// admitIncoming gives task, the new record that planPreemption has added, its profile
+// and decision. It returns the next revisions of the tasks that yield.
+func (c *cellPlan) admitIncoming(task *ledgerpb.Task) []*ledgerpb.Task {
+	displaced := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+	c.removeIncoming()
+	cause := findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)
+	c.planner.assignProfile(c.now, task, c.cell, c.incoming)
+	lifecycle.DecideTask(c.now, task, cause)
+	return displaced
+}

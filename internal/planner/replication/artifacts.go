@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+)
+
+const (
+	// uploadRetention is for how many milliseconds an unfinished upload can be resumed.
+	uploadRetention = 24 * 3_600_000
+	// SubmissionLease is for how many milliseconds after a pin its submission may be decided.
+	// The pins within pinRenewalInterval share one commit.
+	SubmissionLease    = 5_000
+	pinRenewalInterval = 1_000
+)
+
+// ChangeArtifact creates, commits, pins, unpins or deletes an artifact.
+func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *ledgerpb.Result {
+	old := m.state.FindArtifact(command.Tenant, command.Name)
+	if create := command.GetCreate(); create != nil {
+		return m.createArtifact(now, command, old)
+	}
+	if old == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "artifact %q does not exist", command.Name)
+	}
+	object := proto.CloneOf(old)
+	switch kind := command.Kind.(type) {
+	case *ledgerpb.ArtifactCommand_Commit:
+		if old.Content != nil {
+			return &ledgerpb.Result{Object: old}
+		}
+		if !ledger.HasData(kind.Commit.Content) || kind.Commit.Content.Sequence == 0 ||
+			m.acknowledgeContent(object, kind.Commit.Content, kind.Commit.Receipts, "") == nil {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "artifact %q lacks the required copies", command.Name)
+		}
+		object.ExpiresAt = now + m.getObjectRetention()
+	case *ledgerpb.ArtifactCommand_PinUntil:
+		if old.Content == nil {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the upload of artifact %q is incomplete", command.Name)
+		}
+		if kind.PinUntil <= old.PinnedUntil && now+SubmissionLease-pinRenewalInterval < old.SubmissionDeadline {
+			return &ledgerpb.Result{Object: old}
+		}
+		// The deadline always grows, so that an unpin that was prepared earlier is refused.
+		object.PinnedUntil, object.SubmissionDeadline = max(old.PinnedUntil, kind.PinUntil), max(old.SubmissionDeadline+1, now+SubmissionLease)
+	case *ledgerpb.ArtifactCommand_Unpin:
+		if kind.Unpin.ObjectId != old.Id || kind.Unpin.SubmissionDeadline != old.SubmissionDeadline {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "artifact %q was pinned again", command.Name)
+		}
+		object.PinnedUntil = min(old.PinnedUntil, kind.Unpin.PinnedUntil)
+	case *ledgerpb.ArtifactCommand_Delete:
+		if old.PinnedUntil > now {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "artifact %q is an input of an unfinished task whose deadline is at most %d s away",
+				command.Name, (old.PinnedUntil-now+999)/1000)
+		}
+		object.Deleted = true
+	}
+	return m.commitObject(now, object)
+}
+
+func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, existing *ledgerpb.Object) *ledgerpb.Result {
+	create := command.GetCreate()
+	if existing != nil {
+		if existing.Digest != create.Digest {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other content", command.Name)
+		}
+		return &ledgerpb.Result{Object: existing}
+	}
+	used := m.artifactUsage[command.Tenant]
+	if used.count >= MaxArtifactCount {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "the tenant has %d artifacts in this shard, which is the limit", used.count)
+	}
+	if refusal := m.quotas.CheckStorageQuota(command.Tenant, used.byteCount, create.SizeBytes); refusal != nil {
+		return refusal
+	}
+	object := &ledgerpb.Object{
+		Id: m.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest,
+		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention,
+	}
+	m.addMissingReplicas(now, object, nil, "")
+	if !m.state.AreSufficientHolders(listActiveReplicas(object, ""), "") {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "too few connected cells have %d bytes of free storage", create.SizeBytes)
+	}
+	return m.commitObject(now, object)
+}
+
+// MaxArtifactCount bounds a tenant's artifacts in one shard. However small, each is a record in every replica's memory.
+const MaxArtifactCount = 100_000
+
+type artifactUsage struct {
+	count     int
+	byteCount int64
+}
+
+// countArtifact adds an artifact to its tenant's usage, multiplied by sign.
+func (m *Manager) countArtifact(artifact *ledgerpb.Object, sign int) {
+	used := m.artifactUsage[artifact.Tenant]
+	used.count, used.byteCount = used.count+sign, used.byteCount+int64(sign)*artifact.ReservedBytes
+	m.artifactUsage[artifact.Tenant] = used
+	if used.count == 0 {
+		delete(m.artifactUsage, artifact.Tenant)
+	}
+}

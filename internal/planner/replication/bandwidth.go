@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Periodic checkpoints are admitted by their mean rate over the job's duration:
+// the whole state once, and its dirty part at each later checkpoint. A chain
+// crosses one backplane for each replica, so the rate is charged once to the
+// platform of each. A job whose share cannot carry even the first copy gets an
+// interval beyond its end, which leaves the link to jobs that save more work per byte.
+//
+// A new job may take shareFactor/(n + shareDamping) of what is free in the shared pool,
+// where n counts the charges already there. A lone job thus gets what it asks
+// for, and a full platform converges on near-equal shares without replanning.
+// A second pool, divided in proportion to power, guarantees every job a rate.
+const (
+	sharedPoolPercent     = 80
+	guaranteedPoolPercent = 10
+	// n equal charges fill shareFactor/(shareFactor + 1) of the pool.
+	shareFactor  = 8
+	shareDamping = 4 * shareFactor
+	// The first copy may cost firstCopyFactor shares, since deltas are worth nothing without it.
+	firstCopyFactor = 3
+)
+
+// periodicTraffic sums the charges on one or more backplanes.
+type periodicTraffic struct {
+	bytesPerSecond int64
+	chargeCount    int64
+}
+
+func (t *periodicTraffic) add(bytesPerSecond, sign int64) {
+	t.bytesPerSecond += sign * bytesPerSecond
+	t.chargeCount += sign
+}
+
+// computeShare returns the rate that one more charge may take from backplanes of the given total rate.
+func (t periodicTraffic) computeShare(backplaneRate, backplaneCount int64) int64 {
+	free := backplaneRate/100*sharedPoolPercent - t.bytesPerSecond
+	return shareFactor * free / (t.chargeCount + shareDamping*backplaneCount)
+}
+
+// bandwidthCharge is what one object adds to the platforms' periodic traffic.
+type bandwidthCharge struct {
+	bytesPerSecond int64
+	platforms      []*Platform
+}
+
+// updateBandwidthCharge recomputes the charge of the task and object with the given id.
+func (m *Manager) updateBandwidthCharge(id uint64) {
+	m.countCharge(m.bandwidthCharges[id], -1)
+	task, object := m.state.Task(id), m.state.Object(id)
+	if !ledger.IsStarted(task) || object == nil || lifecycle.ComputePeriodicRate(task.Spec, task.CheckpointInterval) == 0 {
+		delete(m.bandwidthCharges, id)
+		return
+	}
+	charge := bandwidthCharge{bytesPerSecond: lifecycle.ComputePeriodicRate(task.Spec, task.CheckpointInterval)}
+	for _, replica := range object.Replicas {
+		if !replica.Retiring {
+			charge.platforms = append(charge.platforms, m.FindPlatformOf(replica.Cell))
+		}
+	}
+	m.bandwidthCharges[id] = charge
+	m.countCharge(charge, 1)
+}
+
+func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {
+	for _, platform := range charge.platforms {
+		platform.traffic.add(charge.bytesPerSecond, sign)
+		m.totalTraffic.add(charge.bytesPerSecond, sign)
+	}
+}
+
+// ChooseCheckpointInterval returns the shortest interval, not below the
+// requested one, that the backplanes can afford for a job on cell.
+func (m *Manager) ChooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
+	interval := lifecycle.GetDesiredInterval(spec)
+	if spec.StateBytes == 0 {
+		return interval
+	}
+	platform := m.platforms.find(cell.Record.Platform)
+	backplaneRate := platform.GetBackplaneRate()
+	rate := platform.traffic.computeShare(backplaneRate, 1)
+	if otherCount := int64(len(m.platforms) - 1); otherCount > 0 {
+		others := periodicTraffic{
+			bytesPerSecond: m.totalTraffic.bytesPerSecond - platform.traffic.bytesPerSecond,
+			chargeCount:    m.totalTraffic.chargeCount - platform.traffic.chargeCount,
+		}
+		rate = min(rate, others.computeShare(backplaneRate*otherCount, otherCount))
+	}
+	platformPower := max(spec.Power, cell.Record.Telemetry.GetRatedPower()*int64(len(platform.Cells)))
+	guaranteedRate := backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
+	if spec.StateBytes*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
+		return max(interval, 2*spec.Duration)
+	}
+	// A single checkpoint is best taken half way.
+	return max(interval, min(spec.Duration/2, lifecycle.ComputeDirtyBytes(spec)*1000/max(rate, guaranteedRate, 1)))
+}
+
+// EstimateTransferTime returns the milliseconds that byteCount takes on the named cell's backplane.
+func (m *Manager) EstimateTransferTime(cellName string, byteCount int64) int64 {
+	if byteCount == 0 {
+		return 0
+	}
+	return byteCount * 1000 / m.FindPlatformOf(cellName).GetBackplaneRate()
+}
+
+// EstimateStagingTime returns the milliseconds that cell needs to receive the
+// task's inputs and checkpoint before a new instance can start there.
+func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) int64 {
+	name := cell.Name
+	if ledger.IsStarted(task) && task.Cell == name {
+		return 0
+	}
+	byteCount := lifecycle.SumInputBytes(task.Spec)
+	if content := task.Checkpoint.GetContent(); ledger.HasData(content) &&
+		!m.state.HasCopy(ledger.FindReplica(m.state.Object(task.Id), name)) {
+		byteCount += lifecycle.GetContentBytes(content)
+	}
+	return m.EstimateTransferTime(name, byteCount)
+}

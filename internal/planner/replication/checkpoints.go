@@ -1,0 +1,164 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// DefaultObjectRetention is for how many milliseconds results and artifacts are kept.
+const DefaultObjectRetention = 7 * 24 * 3_600_000
+
+// AcceptResult adds the final outputs and logs of an exit to the transaction.
+// task is a new record that still has the exiting instance's cell and epoch.
+func (m *Manager) AcceptResult(transaction *ledgerpb.Transaction, task *ledgerpb.Task, exit *ledgerpb.ExitReport) ledgerpb.Refusal {
+	if exit.Result == nil {
+		return ledgerpb.Refusal_REFUSAL_NONE
+	}
+	return m.AddCheckpoint(transaction, task, exit.Result, exit.Receipts).GetRefusal()
+}
+
+// AddCheckpoint sets the checkpoint of task, a new record, and adds the object
+// that stores it to the transaction. It returns a refusal, or nil.
+func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task,
+	reported *ledgerpb.Checkpoint, receipts []*ledgerpb.Receipt,
+) *ledgerpb.Result {
+	old := m.state.Task(task.Id)
+	content, previous := reported.GetContent(), old.Checkpoint
+	if content.GetEpoch() != old.Epoch || ledger.CompareVersions(content, previous.GetContent()) <= 0 ||
+		!ledger.ListsNewOutputs(reported, previous) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
+			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
+			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(),
+			previous.GetContent().GetEpoch(), previous.GetContent().GetSequence(), previous.GetOutputCount())
+	}
+	checkpoint := &ledgerpb.Checkpoint{
+		Content: content, WorkDone: reported.WorkDone, CommittedAt: transaction.Time,
+		OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
+	}
+	lifecycle.InheritStateHistory(checkpoint, previous)
+	if ledger.HasData(content) {
+		object := m.editObject(transaction.Time, old)
+		checkpoint.Holders = m.acknowledgeContent(object, content, receipts, old.Cell)
+		if checkpoint.Holders == nil {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES,
+				"%d receipts do not amount to the required copies on healthy cells", len(receipts))
+		}
+		transaction.Objects = append(transaction.Objects, object)
+	}
+	task.Checkpoint = checkpoint
+	return nil
+}
+
+// acknowledgeContent makes content the version of object, a mutable record. It
+// returns the cells that hold it, or nil if the receipts are insufficient.
+func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.Content, receipts []*ledgerpb.Receipt, source string) []string {
+	var holders []string
+	for _, replica := range object.Replicas {
+		replica.Fetching = false
+		replica.Verified = m.state.IsCurrent(replica) && slices.ContainsFunc(receipts, func(receipt *ledgerpb.Receipt) bool {
+			return receipt.Cell == replica.Cell && receipt.Grant == replica.Grant
+		})
+		if replica.Verified {
+			holders = append(holders, replica.Cell)
+		}
+	}
+	if !m.state.AreSufficientHolders(holders, source) {
+		m.repairs.schedule(object.Id, 0)
+		return nil
+	}
+	object.Content = content
+	object.ReservedBytes = max(object.ReservedBytes, lifecycle.GetContentBytes(content))
+	return holders
+}
+
+// CompleteTransaction adds the object changes that the transaction's task
+// changes imply: a new instance needs replicas, and a finished task keeps only its result.
+func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
+	for _, task := range transaction.Tasks {
+		if task.Spec == nil || !ledger.NeedsObject(task.Spec) {
+			continue
+		}
+		m.recordUnsavedLogs(transaction, task)
+		switch {
+		case ledger.IsFinished(task) && m.state.Object(task.Id) != nil:
+			m.retireObject(transaction.Time, m.IncludeObject(transaction, task), task)
+		case ledger.IsStarted(task) && task.Epoch != m.state.Task(task.Id).GetEpoch():
+			m.prepareReplicas(transaction, m.IncludeObject(transaction, task), task)
+		}
+	}
+}
+
+// IncludeObject returns the task's mutable object in the transaction, adding it if necessary.
+func (m *Manager) IncludeObject(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Object {
+	for _, object := range transaction.Objects {
+		if object.Id == task.Id {
+			return object
+		}
+	}
+	object := m.editObject(transaction.Time, task)
+	transaction.Objects = append(transaction.Objects, object)
+	return object
+}
+
+// prepareReplicas designates the cell of a new instance, and the others that its
+// checkpoints need. Repair releases the surplus afterwards, and admits the fetches.
+func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *ledgerpb.Object, task *ledgerpb.Task) {
+	cell := m.state.Cell(task.Cell).Record
+	for _, replaced := range transaction.Cells {
+		if replaced.Name == task.Cell {
+			cell = replaced
+		}
+	}
+	m.DesignateReplica(object, cell)
+	m.claimStorage(transaction.Time, object, task)
+	if !ledger.HasData(object.Content) {
+		m.addMissingReplicas(transaction.Time, object, task, task.Cell)
+	}
+}
+
+// retireObject keeps the object of a finished task while it has a result or unsaved logs.
+// A program that failed or was rejected keeps its state too, which its tenant can download.
+func (m *Manager) retireObject(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
+	if len(object.Content.GetResultTree()) == 0 && len(object.UnsavedLogs) == 0 {
+		object.Deleted = true
+		return
+	}
+	object.ExpiresAt = now + m.getObjectRetention()
+	if object.Content == nil {
+		object.ReservedBytes = 0
+		return
+	}
+	isUnfinishedWork := task.Status == ledgerpb.Status_STATUS_FAILED || task.Status == ledgerpb.Status_STATUS_REJECTED
+	object.KeepsState = task.Spec.Exec != nil && isUnfinishedWork
+	if object.KeepsState {
+		object.ReservedBytes = lifecycle.GetContentBytes(object.Content)
+		return
+	}
+	// A checkpoint must be stored whole by the transaction that acknowledges it. Repair releases its state afterwards.
+	if ledger.CompareVersions(object.Content, m.state.Object(object.Id).Content) == 0 || len(object.Content.StateTree) == 0 {
+		releaseState(object)
+	}
+}
+
+// releaseState leaves only the result in object, a mutable record of a finished task.
+func releaseState(object *ledgerpb.Object) {
+	content := object.Content
+	object.Content = &ledgerpb.Content{
+		Epoch: content.Epoch, Sequence: content.Sequence, ResultTree: content.ResultTree, ResultBytes: content.ResultBytes,
+	}
+	object.ReservedBytes = content.ResultBytes
+}
+
+// hasObsoleteState reports whether the object stores a state that its finished task does not keep.
+func hasObsoleteState(object *ledgerpb.Object) bool {
+	return object.ExpiresAt != 0 && !object.KeepsState && len(object.Content.GetStateTree()) > 0
+}
+
+func (m *Manager) getObjectRetention() int64 {
+	return cmp.Or(m.state.Policy().ObjectRetention, DefaultObjectRetention)
+}

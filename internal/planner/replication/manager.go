@@ -1,0 +1,171 @@
+// Package replication decides where the copies of checkpoints, results and artifacts are kept,
+// how often a job may take a checkpoint, and when a version is acknowledged.
+package replication
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// QuotaChecker enforces the tenants' storage quotas.
+type QuotaChecker interface {
+	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.
+	CheckStorageQuota(tenant string, usedBytes, sizeBytes int64) *ledgerpb.Result
+}
+
+// Manager keeps each object's replicas as they should be.
+type Manager struct {
+	state     *ledger.State
+	committer *commit.Committer
+	quotas    QuotaChecker
+
+	platforms platformIndex
+	repairs   repairQueue
+	// holderQueue has the cells whose objects a tick must schedule for repair.
+	holderQueue commit.CellQueue
+	// bandwidthCharges holds, by object id, the periodic traffic that the platforms count.
+	bandwidthCharges map[uint64]bandwidthCharge
+	totalTraffic     periodicTraffic
+	// requiredCopies and requiredPlatforms are what the objects were last planned for.
+	requiredCopies, requiredPlatforms int
+	moveCount, evacuatingCellCount    int
+	// artifactUsage sums each tenant's artifacts.
+	artifactUsage map[string]artifactUsage
+	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
+	penalizedUntil map[string]int64
+}
+
+// NewManager returns a manager that has observed no record.
+func NewManager(state *ledger.State, committer *commit.Committer, quotas QuotaChecker) *Manager {
+	return &Manager{
+		state: state, committer: committer, quotas: quotas, repairs: repairQueue{dueTimes: map[uint64]int64{}},
+		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
+	}
+}
+
+// Observe updates the indexes after change was applied or reverted.
+func (m *Manager) Observe(change *ledger.Change) {
+	for _, cell := range change.Cells {
+		m.observeCell(cell.Old, cell.New)
+	}
+	for _, task := range change.Tasks {
+		m.observeTask(task.Old, task.New)
+	}
+	for _, object := range change.Objects {
+		m.observeObject(object.Old, object.New)
+	}
+	if copyCount, platformCount := m.state.CountRequiredCopies(); copyCount != m.requiredCopies || platformCount != m.requiredPlatforms {
+		m.requiredCopies, m.requiredPlatforms = copyCount, platformCount
+		for cell := range m.state.Cells("") {
+			m.queueHolder(cell)
+		}
+	}
+}
+
+func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
+	if ledger.MustMoveJobs(old) {
+		m.evacuatingCellCount--
+	}
+	if cell == nil {
+		m.platforms.removeCell(old)
+		return
+	}
+	if ledger.MustMoveJobs(cell) {
+		m.evacuatingCellCount++
+	}
+	if old == nil {
+		m.platforms.addCell(m.state.Cell(cell.Name))
+	}
+	if lifecycle.HasAvailabilityChanged(old, cell) {
+		m.queueHolder(m.state.Cell(cell.Name))
+	}
+}
+
+func (m *Manager) observeTask(old, task *ledgerpb.Task) {
+	if task.GetMove() != nil {
+		m.moveCount++
+	}
+	if move := old.GetMove(); move != nil {
+		m.moveCount--
+		if move.Attempt != task.GetMove().GetAttempt() {
+			m.ScheduleRepair(old.Id)
+		}
+	}
+	if old != nil && task != nil && ledger.NeedsObject(task.Spec) &&
+		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval) {
+		m.updateBandwidthCharge(task.Id)
+		m.ScheduleRepair(task.Id)
+	}
+}
+
+func (m *Manager) observeObject(old, object *ledgerpb.Object) {
+	m.countObject(old, -1)
+	m.countObject(object, 1)
+	if object == nil {
+		m.repairs.remove(old.Id)
+		m.updateBandwidthCharge(old.Id)
+		return
+	}
+	m.updateBandwidthCharge(object.Id)
+	switch {
+	case !m.isFullyReplicated(object):
+		m.repairs.schedule(object.Id, 0)
+	case object.ExpiresAt != 0:
+		m.repairs.schedule(object.Id, getExpiry(object))
+	default:
+		m.repairs.remove(object.Id)
+	}
+}
+
+// countObject adds object, which may be nil, to the totals, multiplied by sign.
+func (m *Manager) countObject(object *ledgerpb.Object, sign int) {
+	for _, replica := range object.GetReplicas() {
+		if platform := m.FindPlatformOf(replica.Cell); platform != nil && replica.Fetching {
+			platform.fetchCount += sign
+			m.repairs.hasFreeSlot = m.repairs.hasFreeSlot || sign < 0
+		}
+	}
+	if object.GetName() != "" {
+		m.countArtifact(object, sign)
+	}
+}
+
+func (m *Manager) queueHolder(cell *ledger.Cell) {
+	if cell.ObjectCount() > 0 {
+		m.holderQueue.Push(cell.Name)
+	}
+}
+
+// BecomeLeader forgets the penalties of an earlier term.
+func (m *Manager) BecomeLeader() { clear(m.penalizedUntil) }
+
+// PenalizeCell makes a cell that has failed a transfer the last choice for a copy, for penaltyDuration.
+func (m *Manager) PenalizeCell(now int64, name string) {
+	m.penalizedUntil[name] = now + penaltyDuration
+}
+
+// IsPenalized reports whether the named cell has recently failed a transfer.
+func (m *Manager) IsPenalized(now int64, name string) bool { return m.penalizedUntil[name] > now }
+
+// ScheduleRepair has the next tick examine the object with the given id.
+func (m *Manager) ScheduleRepair(id uint64) { m.repairs.schedule(id, 0) }
+
+// ScheduleCellRepairs schedules the objects of the cells whose availability has changed.
+func (m *Manager) ScheduleCellRepairs(now int64) {
+	m.committer.ServeCells(now, &m.holderQueue, func(_ int64, cell *ledger.Cell) {
+		m.committer.AddCost(int64(cell.ObjectCount()))
+		for object := range cell.Objects() {
+			m.ScheduleRepair(object.Id)
+		}
+	})
+}
+
+// NextWakeTime returns when ScheduleCellRepairs or RepairDueObjects next has work.
+func (m *Manager) NextWakeTime() int64 {
+	if !m.holderQueue.IsEmpty() || m.repairs.hasFreeSlot {
+		return 0
+	}
+	return m.repairs.getFirstDueTime()
+}

@@ -1,0 +1,346 @@
+package replication
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+const (
+	// maxFetchesPerPlatform bounds the repairs that one backplane receives at a
+	// time. A restore that a job waits for is admitted beyond it.
+	maxFetchesPerPlatform = 4
+	// maxRepairsPerTick bounds the objects that one tick examines.
+	maxRepairsPerTick = 128
+	// repairRetryDelay is the milliseconds after which an incomplete repair is planned again.
+	repairRetryDelay = 2_000
+	// An evacuation and its repairs keep about four other backplanes busy, and
+	// platformsPerEvacuation leaves as many again for an uneven spread.
+	platformsPerEvacuation = 9
+)
+
+// repairQueue holds one due time for each object that needs repair or will expire.
+type repairQueue struct {
+	dueTimes map[uint64]int64
+	idsByDue btree.Map[int64, *btree.Set[uint64]]
+	// hasFreeSlot is set when a platform may admit one of its fetchWaiters.
+	hasFreeSlot bool
+}
+
+func (q *repairQueue) schedule(id uint64, dueTime int64) {
+	q.remove(id)
+	ids, found := q.idsByDue.Get(dueTime)
+	if !found {
+		ids = &btree.Set[uint64]{}
+		q.idsByDue.Set(dueTime, ids)
+	}
+	ids.Insert(id)
+	q.dueTimes[id] = dueTime
+}
+
+func (q *repairQueue) remove(id uint64) {
+	dueTime, found := q.dueTimes[id]
+	if !found {
+		return
+	}
+	delete(q.dueTimes, id)
+	ids, _ := q.idsByDue.Get(dueTime)
+	ids.Delete(id)
+	if ids.Len() == 0 {
+		q.idsByDue.Delete(dueTime)
+	}
+}
+
+func (q *repairQueue) getFirstDueTime() int64 {
+	if dueTime, _, found := q.idsByDue.Min(); found {
+		return dueTime
+	}
+	return timeline.Forever
+}
+
+func (q *repairQueue) popFirst() uint64 {
+	_, ids, _ := q.idsByDue.Min()
+	id, _ := ids.Min()
+	q.remove(id)
+	return id
+}
+
+// RepairDueObjects examines up to maxRepairsPerTick objects that are due or may now fetch.
+func (m *Manager) RepairDueObjects(now int64) {
+	budget := maxRepairsPerTick
+	if m.repairs.hasFreeSlot {
+		for _, platform := range m.platforms {
+			for copyCount := range platform.fetchWaiters {
+				for waiters := &platform.fetchWaiters[copyCount]; budget > 0 && platform.fetchCount < maxFetchesPerPlatform && waiters.Len() > 0; budget-- {
+					id, _ := waiters.PopMin()
+					m.repairObject(now, id)
+				}
+			}
+		}
+		m.repairs.hasFreeSlot = budget == 0
+	}
+	for ; budget > 0 && m.repairs.getFirstDueTime() <= now; budget-- {
+		m.repairObject(now, m.repairs.popFirst())
+	}
+}
+
+// repairObject commits the next step toward the replicas that the object should have.
+func (m *Manager) repairObject(now int64, id uint64) {
+	old, task := m.state.Object(id), m.state.Task(id)
+	if old == nil {
+		return
+	}
+	object := proto.CloneOf(old)
+	transaction := m.committer.NewTransaction(now)
+	transaction.Objects = []*ledgerpb.Object{object}
+	isWaiting := false
+	switch {
+	case m.state.IsReconciling():
+	case getExpiry(old) <= now:
+		object.Deleted = true
+	case hasObsoleteState(old):
+		releaseState(object)
+	case m.isUnrecoverable(old, task):
+		failed := lifecycle.CopyTask(task)
+		lifecycle.FinishTask(now, failed, ledgerpb.Status_STATUS_FAILED)
+		failed.Failure = ledger.CheckpointDestroyedFailure
+		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
+	default:
+		isWaiting = m.PlanReplicas(now, object, task)
+	}
+	if !proto.Equal(object, old) && m.committer.Commit(transaction) == nil {
+		return
+	}
+	dueTime := getExpiry(old)
+	if !isWaiting && !m.isFullyReplicated(old) {
+		dueTime = min(dueTime, now+repairRetryDelay)
+	}
+	if dueTime != timeline.Forever {
+		m.repairs.schedule(id, max(dueTime, now+commit.ScanInterval))
+	}
+}
+
+// getExpiry returns when the object is deleted, or timeline.Forever.
+func getExpiry(object *ledgerpb.Object) int64 {
+	if object.ExpiresAt == 0 {
+		return timeline.Forever
+	}
+	return max(object.ExpiresAt, object.PinnedUntil)
+}
+
+// isUnrecoverable reports whether task, which may be nil, needs a checkpoint of
+// which no disk has a copy. A running job does not: it can take another one.
+func (m *Manager) isUnrecoverable(object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	if task == nil || !ledger.HasData(object.Content) || slices.ContainsFunc(object.Replicas, m.state.HasCopy) {
+		return false
+	}
+	return !ledger.IsStarted(task) || object.Content.Epoch != task.Epoch
+}
+
+// isFullyReplicated reports whether the object has exactly the replicas that it needs.
+func (m *Manager) isFullyReplicated(object *ledgerpb.Object) bool {
+	holders := make([]string, 0, len(object.Replicas))
+	for _, replica := range object.Replicas {
+		if replica.Retiring || !m.state.IsCurrent(replica) || !ledger.IsDurable(m.state.Cell(replica.Cell).Record) ||
+			replica.Verified != ledger.HasData(object.Content) {
+			return false
+		}
+		holders = append(holders, replica.Cell)
+	}
+	return !hasObsoleteState(object) && len(holders) <= ledger.RequiredCopies && m.state.AreSufficientHolders(holders, "")
+}
+
+// PlanReplicas updates the replicas of object, a mutable record, for task, which
+// may be nil. It reports whether a fetch waits for bandwidth.
+func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
+	ownCell := ""
+	if ledger.IsStarted(task) {
+		ownCell = task.Cell
+	}
+	isLost := ledger.HasData(object.Content) && !slices.ContainsFunc(object.Replicas, m.state.HasCopy)
+	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
+		cell := m.state.Cell(replica.Cell)
+		if isLost && !m.state.IsCurrent(replica) {
+			// The cell's other disk may be an earlier one that has returned with the last copy, so it must look before it deletes.
+			m.DesignateReplica(object, cell.Record)
+		}
+		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
+			replica.Retiring, replica.Fetching = true, false
+		}
+		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
+	})
+	if task.GetMove() == nil {
+		m.addMissingReplicas(now, object, task, ownCell)
+		// Without a known copy or a job that makes one, any replica may be on the disk that returns.
+		if !isLost || ownCell != "" {
+			m.releaseSurplusReplicas(object, ownCell)
+		}
+	}
+	m.sortReplicas(object, ownCell)
+	return m.admitFetches(object, task)
+}
+
+// sortReplicas groups the replicas by platform, that of ownCell first. A chain
+// follows this order, and so crosses each backplane as few times as it can. A
+// fetch tries the holders in reverse, and so spares the job's own backplane.
+func (m *Manager) sortReplicas(object *ledgerpb.Object, ownCell string) {
+	getSortKey := func(replica *ledgerpb.Replica) string {
+		if platform := m.FindPlatformOf(replica.Cell); platform != nil && platform != m.FindPlatformOf(ownCell) {
+			return platform.Name
+		}
+		return ""
+	}
+	slices.SortStableFunc(object.Replicas, func(a, b *ledgerpb.Replica) int { return cmp.Compare(getSortKey(a), getSortKey(b)) })
+}
+
+// yieldsToMoves reports whether the object's repair waits for an evacuation. A
+// copy on a failing cell is still a copy, whereas the jobs on that cell may have
+// none, so in a shard that lacks the backplanes for both, the moves go first.
+func (m *Manager) yieldsToMoves(object *ledgerpb.Object) bool {
+	if m.moveCount == 0 || len(m.platforms) >= platformsPerEvacuation*m.evacuatingCellCount {
+		return false
+	}
+	return m.countReachableCopies(object) >= ledger.RequiredCopies
+}
+
+func (m *Manager) countReachableCopies(object *ledgerpb.Object) (copyCount int) {
+	for _, replica := range object.Replicas {
+		if m.state.HasCopy(replica) && lifecycle.IsConnected(m.state, replica.Cell) {
+			copyCount++
+		}
+	}
+	return copyCount
+}
+
+// addMissingReplicas designates cells until the active replicas would make a version durable.
+func (m *Manager) addMissingReplicas(now int64, object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
+	holders := listActiveReplicas(object, ownCell)
+	for !m.state.AreSufficientHolders(holders, ownCell) {
+		cell := m.ChooseHolder(now, object, task, holders)
+		// Beyond the required number of copies, only another platform helps.
+		if cell == nil || len(holders) >= ledger.RequiredCopies && slices.ContainsFunc(holders, func(name string) bool {
+			return m.state.Cell(name).Record.Platform == cell.Record.Platform
+		}) {
+			return
+		}
+		m.DesignateReplica(object, cell.Record)
+		holders = append(holders, cell.Record.Name)
+	}
+}
+
+// listActiveReplicas returns the cells of the replicas that are not retiring, ownCell first.
+func listActiveReplicas(object *ledgerpb.Object, ownCell string) []string {
+	var holders []string
+	if ownCell != "" {
+		holders = append(holders, ownCell)
+	}
+	for _, replica := range object.Replicas {
+		if !replica.Retiring && replica.Cell != ownCell {
+			holders = append(holders, replica.Cell)
+		}
+	}
+	return holders
+}
+
+// releaseSurplusReplicas removes each replica without which the others have,
+// or for an object without data could have, the required copies.
+func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, ownCell string) {
+	for _, replica := range slices.Clone(object.Replicas) {
+		others := slices.DeleteFunc(slices.Clone(object.Replicas), func(other *ledgerpb.Replica) bool {
+			return other == replica || other.Retiring
+		})
+		isSurplus := m.state.AreSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), ownCell) &&
+			(!replica.Verified || m.state.HasRequiredCopies(others, ""))
+		if replica.Cell != ownCell && isSurplus {
+			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
+		}
+	}
+}
+
+// admitFetches lets the replicas that lack the content fetch it. It reports
+// whether one of them waits for its platform's bandwidth.
+func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
+	canFetch := ledger.HasData(object.Content) && m.hasConnectedHolder(object)
+	for _, replica := range object.Replicas {
+		if replica.Verified || replica.Retiring || !canFetch || !lifecycle.IsConnected(m.state, replica.Cell) {
+			replica.Fetching = false
+			continue
+		}
+		platform := m.FindPlatformOf(replica.Cell)
+		switch {
+		case replica.Fetching || isInUse(task, replica):
+			replica.Fetching = true
+		case m.yieldsToMoves(object):
+		case platform.fetchCount < maxFetchesPerPlatform:
+			replica.Fetching = true
+		default:
+			platform.fetchWaiters[min(m.countReachableCopies(object), ledger.RequiredCopies)].Insert(object.Id)
+			isWaiting = true
+		}
+	}
+	return isWaiting
+}
+
+// RecordCopy records that the cell has verified or lost its copy of the acknowledged version.
+func (m *Manager) RecordCopy(now int64, cellName string, report *ledgerpb.CopyReport) *ledgerpb.Result {
+	old := m.state.Object(report.ObjectId)
+	replica := ledger.FindReplica(old, cellName)
+	version := &ledgerpb.Content{Epoch: report.Epoch, Sequence: report.Sequence}
+	if replica == nil || replica.Grant != report.Grant || !ledger.HasData(old.Content) || ledger.CompareVersions(version, old.Content) != 0 {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "object %d has no grant=%d with version epoch=%d sequence=%d",
+			report.ObjectId, report.Grant, report.Epoch, report.Sequence)
+	}
+	if replica.Verified == report.Verified {
+		return &ledgerpb.Result{}
+	}
+	object := proto.CloneOf(old)
+	replica = ledger.FindReplica(object, cellName)
+	replica.Verified, replica.Fetching = report.Verified, false
+	return m.commitObject(now, object)
+}
+
+// ReplaceFailedReplica retires a replica that cannot store the object, so that
+// another is designated. A report without a cell retires the unreachable ones.
+// They are left alone until a commit waits for them, because a link outage would
+// otherwise have every copy on its platform rebuilt at once.
+func (m *Manager) ReplaceFailedReplica(now int64, cellName string, report *ledgerpb.ReplicaFailureReport) *ledgerpb.Result {
+	old, task := m.state.Object(report.ObjectId), m.state.Task(report.ObjectId)
+	if ledger.FindReplica(old, cellName) == nil || report.FailedCell != "" && ledger.FindReplica(old, report.FailedCell) == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "cells %q and %q are not both replicas of object %d",
+			cellName, report.FailedCell, report.ObjectId)
+	}
+	if report.FailedCell != "" {
+		m.PenalizeCell(now, report.FailedCell)
+	}
+	object := proto.CloneOf(old)
+	for _, replica := range object.Replicas {
+		isFailed := replica.Cell == report.FailedCell || !lifecycle.IsConnected(m.state, replica.Cell) || cannotReceive(now, m.state.Cell(replica.Cell))
+		if isFailed && !isInUse(task, replica) {
+			replica.Retiring, replica.Fetching = true, false
+		}
+	}
+	if proto.Equal(object, old) {
+		return &ledgerpb.Result{}
+	}
+	m.PlanReplicas(now, object, task)
+	return m.commitObject(now, object)
+}
+
+// isInUse reports whether task, which may be nil, runs on the replica or moves through it.
+func isInUse(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return ledger.IsStarted(task) && replica.Cell == task.Cell || slices.Contains(task.GetMove().GetChain(), replica.Cell)
+}
+
+func (m *Manager) commitObject(now int64, object *ledgerpb.Object) *ledgerpb.Result {
+	transaction := m.committer.NewTransaction(now)
+	transaction.Objects = []*ledgerpb.Object{object}
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{Object: object})
+}

@@ -1,0 +1,90 @@
+package replication
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// GetStorageRequirement returns the storage that must be free on each replica of a new job with occupation.
+// It begins at the earliest start, so that no window waits for storage: a job that ends leaves
+// a result of unknown size, and repair releases its state only later.
+func GetStorageRequirement(now int64, task *ledgerpb.Task, occupation timeline.Grant) timeline.Grant {
+	start := min(occupation.Start, max(now, task.Spec.EarliestStart))
+	return timeline.Grant{Start: start, End: occupation.End, Load: timeline.Load{Storage: ledger.ComputeReservedBytes(task.Spec)}}
+}
+
+// CheckCopyStorage returns why too few cells besides cell can store the copies of a new job over
+// the interval of occupation. A critical job that starts now takes precedence over advance reservations.
+func (m *Manager) CheckCopyStorage(now int64, task *ledgerpb.Task, cell *ledger.Cell, occupation timeline.Grant) (lifecycle.Cause, bool) {
+	if !ledger.NeedsObject(task.Spec) || m.state.Object(task.Id) != nil {
+		return lifecycle.Cause{}, false
+	}
+	requirement := GetStorageRequirement(now, task, occupation)
+	blockingCause := lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE}
+	// An unreachable cell will return or be fenced, so it does not hold up admission.
+	isSufficient := m.hasSufficientHolders(cell, func(other *ledger.Cell) bool {
+		shortfall := requirement.Load.FindShortfall(other.GetVacancy())
+		if !lifecycle.IsImmediate(now, occupation.Start) || !shortfall.IsFound() && task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+			shortfall, _ = other.Timeline.FindShortfall(requirement)
+		}
+		if shortfall.IsFound() {
+			blockingCause, _ = lifecycle.ToCause(shortfall)
+		}
+		return !shortfall.IsFound()
+	})
+	return blockingCause, !isSufficient
+}
+
+// checkReplicaStorage reports whether cell can store a replica of object, and whether an
+// advance reservation of another task would then lack storage. task may be nil. An object
+// without CreatedAt is only planned, and needs the storage in the task's window.
+func checkReplicaStorage(now int64, cell *ledger.Cell, object *ledgerpb.Object, task *ledgerpb.Task) (canStore, hasConflict bool) {
+	if ledger.FindReplica(object, cell.Name) != nil {
+		return true, false
+	}
+	if object.ReservedBytes == 0 {
+		return !IsStorageOvercommitted(cell), false
+	}
+	occupation := timeline.Grant{Start: now, End: ledger.GetStorageEnd(task), Load: timeline.Load{Storage: object.ReservedBytes}}
+	if isPlanned := object.CreatedAt == 0 && ledger.HasAdvanceReservation(task); isPlanned {
+		occupation.Start = max(now, task.Reservation[0].Start)
+		return cell.Timeline.CanReserve(occupation), false
+	}
+	return occupation.Load.FitsIn(cell.GetVacancy()), cell.StorageReservationCount() > 0 && !cell.Timeline.CanReserve(occupation)
+}
+
+// IsStorageOvercommitted reports whether the ledger refuses any new replica on cell, even an empty one.
+func IsStorageOvercommitted(cell *ledger.Cell) bool { return cell.GetVacancy().Storage < 0 }
+
+// ReserveStorage sets the StorageCells of task, a new record with an advance reservation: its own
+// cell and, unless it has an object already, keptCells and as many others as its copies need.
+func (m *Manager) ReserveStorage(now int64, task *ledgerpb.Task, keptCells []string) {
+	object := m.state.Object(task.Id)
+	if ledger.ComputeReservedBytes(task.Spec) == 0 || ledger.FindReplica(object, task.Cell) != nil {
+		return
+	}
+	holders := append([]string{task.Cell}, keptCells...)
+	planned := &ledgerpb.Object{Id: task.Id, ReservedBytes: ledger.ComputeReservedBytes(task.Spec)}
+	for object == nil && len(holders) <= ledger.RequiredCopies && !m.state.AreSufficientHolders(holders, task.Cell) {
+		cell := m.ChooseHolder(now, planned, task, holders)
+		if cell == nil {
+			break
+		}
+		holders = append(holders, cell.Name)
+	}
+	task.StorageCells = holders
+}
+
+// claimStorage designates the cells on which task, the new record of a new instance, had reserved storage.
+func (m *Manager) claimStorage(now int64, object *ledgerpb.Object, task *ledgerpb.Task) {
+	for _, name := range task.StorageCells {
+		cell := m.state.Cell(name)
+		if cell != nil && CanTakeCopy(now, cell) && (timeline.Load{Storage: object.ReservedBytes}).FitsIn(cell.GetVacancy()) {
+			m.DesignateReplica(object, cell.Record)
+		}
+	}
+	task.StorageCells = nil
+}
