@@ -130,7 +130,7 @@ func (w *watcher) followShard(ctx context.Context, shard uint32, shards []uint32
 			sendErr = w.sendResult(shard, result)
 			return sendErr
 		})
-		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.submissions.IsAvailable(uint32(other)) })
+		isOtherAvailable := slices.ContainsFunc(shards, func(other uint32) bool { return other != shard && w.submissions.IsAvailable(other) })
 		if sendErr != nil || status.Code(err) != codes.Unavailable || !isOtherAvailable || !wait.Sleep(ctx, probeInterval) {
 			return err
 		}

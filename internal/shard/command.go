@@ -215,11 +215,8 @@ func (c *Core) setResult(queued *queuedCommand, result *ledgerpb.Result) {
 // answerFromFinishedTask answers a command that names a finished task or a pointer, which the planner does not see.
 func answerFromFinishedTask(command *ledgerpb.Command, task *ledgerpb.Task) *ledgerpb.Result {
 	switch submit := command.GetSubmit(); {
-	case submit != nil && !ledger.IsSameSpec(task.Spec, submit.Spec):
-		return &ledgerpb.Result{
-			Refusal: ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS,
-			Message: fmt.Sprintf("request_id=%q was submitted with another spec", task.RequestId),
-		}
+	case submit != nil:
+		return ledger.AnswerResubmission(task, submit.Spec)
 	case task.Status == ledgerpb.Status_STATUS_FORWARDED:
 	case command.GetApprove() != nil && (!command.GetApprove().Approved || !task.Approved):
 		return &ledgerpb.Result{
