@@ -85,9 +85,9 @@ func (p *Planner) getRecentShortfall(name string) shortfall {
 	return shortfall{}
 }
 
-// ListShortTenants returns tenants that this shard's share has held back. One without shares of its
+// ListQuotaLimitedTenants returns tenants that this shard's share has held back. One without shares of its
 // own is listed until it gets them. Any other is listed once, or while a refusal counts as waiting.
-func (p *Planner) ListShortTenants() (names []string) {
+func (p *Planner) ListQuotaLimitedTenants() (names []string) {
 	var tenantsWithShares []string
 	p.shortfalls.Scan(func(name string, _ shortfall) bool {
 		if p.state.Quota(name).GetTotal() == nil {

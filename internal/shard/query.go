@@ -81,7 +81,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 	case *shardpb.Query_Policy:
 		result.Policy = state.Policy()
 	case *shardpb.Query_ShortTenants:
-		result.ShortTenants = c.planner.ListShortTenants()
+		result.ShortTenants = c.planner.ListQuotaLimitedTenants()
 	case *shardpb.Query_Account:
 		result.Quotas = appendIfPresent(result.Quotas, state.Quota(kind.Account))
 		result.Held, result.Waiting = c.planner.MeasureTenant(kind.Account)

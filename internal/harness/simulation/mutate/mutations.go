@@ -19,14 +19,14 @@ func listMutations() []mutation {
 	removeBudgetRecheck := edit{"ledger/invariants.go", "cell.Timeline.FindOvercommit(now); found {", "cell.Timeline.FindOvercommit(now); found && false {"}
 	return append(listSyncMutations(), []mutation{
 		{name: "epoch-check", edits: []edit{
-			{"planner/custodian_checkpoints.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
-			{"planner/custodian_checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
+			{"planner/commit/committer.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
+			{"planner/replication/checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
 			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch {", " {"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
 		{name: "verification-before-transfer", edits: []edit{
 			{"agent/core/commit.go", "case ledger.HasData(k.content) && k.replicas == nil:", "case ledger.HasData(k.content) && k.replicas == nil && k.purpose != PurposeHandoff:"},
-			{"planner/custodian_checkpoints.go", "c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || c.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
+			{"planner/replication/checkpoints.go", "m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
 		{name: "fsync", edits: []edit{
 			{"consensus/wal/wal.go", "return writeAndSync(l.file, frame, l.length)", "_, writeErr := l.file.WriteAt(frame, l.length); return writeErr"},
@@ -37,7 +37,7 @@ func listMutations() []mutation {
 			{"planner/cut.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
 		{name: "deadline-wake-up", edits: []edit{
-			{"planner/backlog.go", "alarm: computeExpiry(task),", "alarm: Never,"},
+			{"planner/backlog.go", "deadlineTimer: lifecycle.ComputeExpiry(task),", "deadlineTimer: Never,"},
 		}},
 		{name: "restart-rule", edits: []edit{
 			{"consensus/node.go", "state: RecoveryProbing,", "state: RecoveryActive,"},
