@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 )
@@ -57,7 +58,9 @@ type unaryCall struct {
 	method   string
 	request  any
 	response proto.Message
-	options  []grpc.CallOption
+	// responseType is read before an attempt can write to response.
+	responseType protoreflect.MessageType
+	options      []grpc.CallOption
 
 	busyServers []*endpoint
 	finished    chan *attempt
@@ -94,6 +97,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	shard := c.findRequestShard(request)
 	call := &unaryCall{
 		client: c, pool: c.pool, shard: shard, route: c.pool.findRoute(shard), method: method, request: request, response: response.(proto.Message),
+		responseType:         response.(proto.Message).ProtoReflect().Type(),
 		options:              append([]grpc.CallOption{c.token}, options...),
 		startedAt:            c.pool.readClock(),
 		wasAnyShardAnswering: shard != noShard && c.pool.isAnyShardAnswering(),
@@ -183,7 +187,7 @@ func (u *unaryCall) startAttempt(ctx context.Context) {
 	}
 	options := append(slices.Clip(u.options), grpc.Trailer(&started.trailer))
 	if len(u.busyServers) > 0 {
-		started.response = u.response.ProtoReflect().Type().New().Interface()
+		started.response = u.responseType.New().Interface()
 		options = append(slices.DeleteFunc(slices.Clone(u.options), isOutputOption), grpc.Trailer(&started.trailer))
 	}
 	if u.awaited != nil {
