@@ -8,13 +8,13 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +27,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/fault"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -159,13 +160,9 @@ func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 func (a *agent) createCells(names []string) error {
 	savedExits := a.exits.groupByCell()
 	for _, name := range names {
-		platform := a.Platform
+		platform := cmp.Or(a.Platform, ledger.GuessPlatform(name))
 		if platform == "" {
-			index := strings.LastIndexByte(name, '-')
-			if index <= 0 {
-				return fmt.Errorf("cell %q is not named PLATFORM-CELL, so its platform must be given", name)
-			}
-			platform = name[:index]
+			return fmt.Errorf("cell %q is not named PLATFORM-CELL, so its platform must be given", name)
 		}
 		c, err := newCell(a, name, platform, savedExits[name])
 		if err != nil {

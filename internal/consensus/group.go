@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
-	"github.com/kobalt-orbital/umbra/internal/consensus/wal"
 )
 
 // GroupConfig configures one replica.
@@ -62,7 +62,7 @@ type Group struct {
 
 func openGroup(host *Host, config GroupConfig) (*Group, error) {
 	fs := host.config.FS
-	if err := wal.CreateDirectory(fs, config.Directory); err != nil {
+	if err := durable.CreateDirectoryIn(fs, config.Directory); err != nil {
 		return nil, err
 	}
 	directoryLock, err := fs.Lock(fs.PathJoin(config.Directory, "LOCK"))

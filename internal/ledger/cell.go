@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"iter"
+	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -167,4 +168,9 @@ func readRecords[R any](ids IDSet, read func(id uint64) R) iter.Seq[R] {
 			}
 		}
 	}
+}
+
+// GuessPlatform returns "p3" for "p3-c7", and "" for a name without a hyphen. Cells need not follow that convention.
+func GuessPlatform(cellName string) string {
+	return cellName[:max(0, strings.LastIndexByte(cellName, '-'))]
 }

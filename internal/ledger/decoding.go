@@ -64,7 +64,7 @@ func DecodeExcept(message interface{ UnmarshalVT([]byte) error }, encoded []byte
 // allocations. It appends the unfinished tasks to liveTasks, for Compact. Call RestoreSpecs before Apply.
 func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*ledgerpb.Transaction, []EncodedTask, error) {
 	transaction := s.NewTransaction()
-	encodedTasks, err := DecodeExcept(transaction, encoded, transactionTasksField, make([][]byte, 0, 1))
+	encodedTasks, err := DecodeExcept(transaction, encoded, TransactionTasksField, make([][]byte, 0, 1))
 	for _, encodedTask := range encodedTasks {
 		task, err := AllocateTaskBlock(s, &s.tasks.parts).decodeTask(encodedTask)
 		if err != nil {

@@ -10,9 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// transactionTasksField is the number of ledgerpb.Transaction.Tasks.
-const transactionTasksField protowire.Number = 3
-
 // FieldScanner finds the encodings of the elements of a repeated message field
 // in the encoding of their parent, which saves encoding them again.
 type FieldScanner struct {
@@ -42,7 +39,7 @@ func (f *FieldScanner) ScanNext() []byte {
 }
 
 // ScanTasks returns a scanner of the encodings of c.Transaction.Tasks.
-func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, transactionTasksField} }
+func (c *Change) ScanTasks() FieldScanner { return FieldScanner{c.Encoded, TransactionTasksField} }
 
 // Encode writes the transaction to buffer, whose length is its SizeVT, and sets Encoded.
 // It may run on any goroutine, while the state goes on changing.
@@ -100,7 +97,7 @@ func encodeTransaction(transaction *ledgerpb.Transaction, buffer []byte) {
 
 func encodeTask(task *ledgerpb.Task) EncodedTask {
 	transaction := &ledgerpb.Transaction{Tasks: []*ledgerpb.Task{task}}
-	encodedTasks := FieldScanner{make([]byte, transaction.SizeVT()), transactionTasksField}
+	encodedTasks := FieldScanner{make([]byte, transaction.SizeVT()), TransactionTasksField}
 	encodeTransaction(transaction, encodedTasks.Data)
 	return EncodedTask{task.Id, task, string(encodedTasks.ScanNext())}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -13,9 +12,6 @@ import (
 // MaxInlineSpecBytes is the size of the largest spec that every record of its task repeats. The log,
 // the store and a schedule hold a larger one once. The value is part of their formats; see journal/large-specs.md.
 const MaxInlineSpecBytes = 1 << 10
-
-// TaskSpecField is the number of ledgerpb.Task.Spec.
-const TaskSpecField protowire.Number = 4
 
 // IsLargeSpec reports whether spec exceeds MaxInlineSpecBytes.
 func IsLargeSpec(spec *ledgerpb.Spec) bool { return spec.SizeVT() > MaxInlineSpecBytes }

@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
-	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
@@ -40,7 +40,7 @@ func (s *directoryCache) findCell(ctx context.Context, name string) (*shardpb.Qu
 	current := s.loadView()
 	notFound := status.Errorf(codes.NotFound, "cell %s does not exist", name)
 	for offset := range current.ShardCount {
-		shard := (current.Platforms[submission.GuessPlatform(name)] + offset) % current.ShardCount
+		shard := (current.Platforms[ledger.GuessPlatform(name)] + offset) % current.ShardCount
 		result, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cell{Cell: name}})
 		if len(result.GetCells()) > 0 {
 			return result, shard, nil

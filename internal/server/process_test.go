@@ -25,8 +25,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
-	"github.com/kobalt-orbital/umbra/internal/server/submission"
 )
 
 // installation runs the commands of docs/operations.md in one working directory.
@@ -223,7 +223,7 @@ func TestPauseAdmissionAndRetirePlatform(t *testing.T) {
 	}
 	require.Value(c.RunCommand(t, "cluster", "resume"))
 	source := waitForState(t, c.Tenant, "job", stateRunning).Cell
-	platform := submission.GuessPlatform(source)
+	platform := ledger.GuessPlatform(source)
 	if _, err := c.RunCommand(t, "cluster", "retire-platform", platform); err == nil {
 		t.Fatal("a platform in service was retired")
 	}

@@ -22,9 +22,6 @@ const BatchFormatVersion = 2
 // targetBatchBytes is the size at which a batch takes no more transactions.
 const targetBatchBytes = 1 << 20
 
-// batchTransactionsField is the number of storepb.Batch.Transactions.
-const batchTransactionsField protowire.Number = 3
-
 // encodeBatch returns the storepb.Batch of a nonempty prefix of changes, and the
 // length of that prefix. It sets the Encoded field of each to a part of data.
 // Only if mayOmitSpecs is set may the batch have BatchFormatVersion.
@@ -44,12 +41,12 @@ func encodeBatch(term uint64, changes []*ledger.Change, mayOmitSpecs bool) (data
 			}
 		}
 		transactions = append(transactions, transaction)
-		byteCount += protowire.SizeTag(batchTransactionsField) + protowire.SizeBytes(transaction.size)
+		byteCount += protowire.SizeTag(ledger.BatchTransactionsField) + protowire.SizeBytes(transaction.size)
 	}
 	header, err := batch.MarshalVT()
 	data = append(make([]byte, 0, byteCount), header...)
 	for index, transaction := range transactions {
-		data = protowire.AppendVarint(protowire.AppendTag(data, batchTransactionsField, protowire.BytesType), uint64(transaction.size))
+		data = protowire.AppendVarint(protowire.AppendTag(data, ledger.BatchTransactionsField, protowire.BytesType), uint64(transaction.size))
 		data = data[:len(data)+transaction.size]
 		changes[index].EncodeAs(transaction.Transaction, data[len(data)-transaction.size:])
 	}
@@ -93,7 +90,7 @@ func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	batch := &storepb.Batch{}
 	c.prefetchSink += prefetch.Slice(event.Data)
-	encodedTransactions, err := ledger.DecodeExcept(batch, event.Data, batchTransactionsField, nil)
+	encodedTransactions, err := ledger.DecodeExcept(batch, event.Data, ledger.BatchTransactionsField, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ func (s *Store) FindRequests(keys []*ledgerpb.TaskKey) (tasks []*ledgerpb.Task, 
 // is true. It may return one twice. It scans the records, which is far cheaper than a random read of each.
 func (s *Store) ListSlotRequests(isSelected []bool, page Page) ([]*ledgerpb.Task, []byte, error) {
 	tasks, nextToken, err := s.scanTaskPage(taskTables, page, func(id uint64, record []byte) (*ledgerpb.Task, error) {
-		tenant, requestID := ledger.FieldScanner{Data: record, Number: taskTenantField}, ledger.FieldScanner{Data: record, Number: taskRequestIDField}
+		tenant, requestID := ledger.FieldScanner{Data: record, Number: ledger.TaskTenantField}, ledger.FieldScanner{Data: record, Number: ledger.TaskRequestIDField}
 		if index := slot.Compute(string(tenant.ScanNext()), string(requestID.ScanNext())); index >= len(isSelected) || !isSelected[index] {
 			return nil, nil
 		}

@@ -55,7 +55,7 @@ func (p rowPrefilter) mayMatchSpec(row []byte) bool {
 	if spec == nil {
 		return true
 	}
-	if p.hasInputs && (&ledger.FieldScanner{Data: spec, Number: specInputsField}).ScanNext() == nil {
+	if p.hasInputs && (&ledger.FieldScanner{Data: spec, Number: ledger.SpecInputsField}).ScanNext() == nil {
 		return false
 	}
 	return !slices.ContainsFunc(p.specFields, func(field []byte) bool { return !bytes.Contains(spec, field) })
@@ -74,7 +74,7 @@ func (p rowPrefilter) mayMatch(row []byte) bool {
 		return true
 	}
 	// Nested messages use the same field number, so a byte search would match most rows.
-	status, found := findNumber(row, taskStatusField)
+	status, found := findNumber(row, ledger.TaskStatusField)
 	return !found || slices.Contains(p.statuses, ledgerpb.Status(status))
 }
 

@@ -129,7 +129,7 @@ func (y *unflushedTasks) scanRecords(startID uint64, visit func(id uint64, recor
 // references to it. It leaves the records up to floor as they are, since addRows may be reading them.
 func (y *unflushedTasks) addBatch(batch []byte, lastSequence, floor uint64, startTime int64) {
 	transactionCount := 0
-	for scanner := (ledger.FieldScanner{Data: batch, Number: batchTransactionsField}); scanner.ScanNext() != nil; {
+	for scanner := (ledger.FieldScanner{Data: batch, Number: ledger.BatchTransactionsField}); scanner.ScanNext() != nil; {
 		transactionCount++
 	}
 	segment := &unflushedSegment{batch: batch, lastID: lastSequence, records: make([]recordLocation, transactionCount), time: startTime}
@@ -140,13 +140,13 @@ func (y *unflushedTasks) addBatch(batch []byte, lastSequence, floor uint64, star
 		last.next, segment.number = segment, last.number+1
 	}
 	y.segments, y.byteCount = append(y.segments, segment), y.byteCount+len(batch)
-	transactions := ledger.FieldScanner{Data: batch, Number: batchTransactionsField}
+	transactions := ledger.FieldScanner{Data: batch, Number: ledger.BatchTransactionsField}
 	for index := range transactionCount {
-		tasks := ledger.FieldScanner{Data: transactions.ScanNext(), Number: transactionTasksField}
+		tasks := ledger.FieldScanner{Data: transactions.ScanNext(), Number: ledger.TransactionTasksField}
 		for record := tasks.ScanNext(); record != nil; record = tasks.ScanNext() {
 			start := cap(batch) - cap(record)
 			location := recordLocation{segment.number, uint32(start), uint32(start + len(record))}
-			if id, _ := findNumber(record, taskIDField); id == segment.getFirstID()+uint64(index) {
+			if id, _ := findNumber(record, ledger.TaskIDField); id == segment.getFirstID()+uint64(index) {
 				segment.records[index] = location
 			} else if id > floor {
 				*y.locateRecord(id) = location
@@ -181,7 +181,7 @@ func (y *unflushedTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail)
 				continue
 			}
 			tail := liveTasks
-			if status, _ := findNumber(record, taskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
+			if status, _ := findNumber(record, ledger.TaskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
 				tail = shortTasks
 			}
 			tail.addRow(segment.getFirstID()+uint64(index), record)

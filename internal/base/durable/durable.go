@@ -41,17 +41,10 @@ func (sync Syncer) WriteFile(path string, data []byte, mode fs.FileMode) error {
 
 // CreateDirectory creates path and its missing parents, with mode 0700.
 func CreateDirectory(path string) error {
-	path = filepath.Clean(path)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := CreateDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return SyncDirectory(filepath.Dir(path))
+	return CreateDirectoryIn(hostFileSystem{}, filepath.Clean(path))
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
@@ -61,4 +54,49 @@ func (sync Syncer) SyncDirectory(path string) error {
 		return err
 	}
 	return errors.Join(sync(directory), directory.Close())
+}
+
+// FileSystem is the part of Pebble's vfs.FS that directories need. Importing that would add Pebble to the public packages.
+type FileSystem[F File, Info any] interface {
+	Stat(path string) (Info, error)
+	MkdirAll(path string, mode fs.FileMode) error
+	OpenDir(path string) (F, error)
+}
+
+// File is an open directory.
+type File interface {
+	Sync() error
+	Close() error
+}
+
+type hostFileSystem struct{}
+
+func (hostFileSystem) Stat(path string) (fs.FileInfo, error)        { return os.Stat(path) }
+func (hostFileSystem) MkdirAll(path string, mode fs.FileMode) error { return os.MkdirAll(path, mode) }
+func (hostFileSystem) OpenDir(path string) (*os.File, error)        { return os.Open(path) }
+
+// CreateDirectoryIn is CreateDirectory in files. It also syncs the entry of a directory that exists.
+func CreateDirectoryIn[F File, Info any](files FileSystem[F, Info], path string) error {
+	parent := filepath.Dir(path)
+	if parent == path {
+		return nil
+	}
+	if _, err := files.Stat(parent); err != nil {
+		if err := CreateDirectoryIn(files, parent); err != nil {
+			return err
+		}
+	}
+	if err := files.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectoryIn(files, parent)
+}
+
+// SyncDirectoryIn is SyncDirectory in files.
+func SyncDirectoryIn[F File, Info any](files FileSystem[F, Info], path string) error {
+	directory, err := files.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
 }

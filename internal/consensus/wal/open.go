@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 const (
@@ -27,7 +29,7 @@ func (v Visitor) visitRecord(record []byte, location Location) error {
 // Open passes every record in directory to visit, in order, and returns the log.
 // A missing directory is created. A segment is closed once it reaches segmentBytes.
 func Open(fs vfs.FS, directory string, segmentBytes int64, visit Visitor) (*Log, error) {
-	if err := CreateDirectory(fs, directory); err != nil {
+	if err := durable.CreateDirectoryIn(fs, directory); err != nil {
 		return nil, err
 	}
 	l := &Log{fs: fs, directory: directory, segmentBytes: segmentBytes, firstSegment: 1, sparePaths: make(chan string, maxSpareSegments)}
@@ -163,5 +165,5 @@ func (l *Log) syncLastSegment() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.SyncData(), file.Close(), SyncDirectory(l.fs, l.directory))
+	return errors.Join(file.SyncData(), file.Close(), durable.SyncDirectoryIn(l.fs, l.directory))
 }

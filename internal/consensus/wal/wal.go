@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/kobalt-orbital/umbra/internal/base/durable"
 )
 
 // ErrCorrupt marks damage that a crash cannot explain.
@@ -114,7 +116,7 @@ func (l *Log) startSegment() error {
 	header := segmentHeader{sequence: l.lastSegment + 1, previousLength: l.length, salt: rand.Uint32()}
 	file, fileLength, err := l.createSegment(header)
 	if err == nil {
-		err = SyncDirectory(l.fs, l.directory)
+		err = durable.SyncDirectoryIn(l.fs, l.directory)
 	}
 	l.file = file
 	if err != nil {
@@ -165,7 +167,7 @@ func (l *Log) RemoveSegmentsBefore(sequence uint64) error {
 			return err
 		}
 		// One sync for each file, so that a crash leaves no gap in the sequence.
-		if err := SyncDirectory(l.fs, l.directory); err != nil {
+		if err := durable.SyncDirectoryIn(l.fs, l.directory); err != nil {
 			return err
 		}
 		l.firstSegment++
@@ -224,30 +226,4 @@ func (l *Log) Close() error {
 
 func (l *Log) getPath(sequence uint64) string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", sequence, segmentSuffix))
-}
-
-// SyncDirectory makes the entries of directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// CreateDirectory creates directory and its missing parents, durably.
-func CreateDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if parent == directory {
-		return nil
-	}
-	if _, err := fs.Stat(parent); err != nil {
-		if err := CreateDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return SyncDirectory(fs, parent)
 }

@@ -2,7 +2,6 @@ package submission
 
 import (
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -125,7 +124,7 @@ func ListEligibleShards(v *directory.View, spec *ledgerpb.Spec) []uint32 {
 	if len(spec.Cells) > 0 {
 		platforms := make([]string, len(spec.Cells))
 		for index, cell := range spec.Cells {
-			platforms[index] = GuessPlatform(cell)
+			platforms[index] = ledger.GuessPlatform(cell)
 		}
 		shards = narrowShards(shards, listOwners(v, platforms))
 	}
@@ -148,6 +147,3 @@ func narrowShards(shards, preferred []uint32) []uint32 {
 	}
 	return shards
 }
-
-// GuessPlatform returns "p3" for "p3-c7". Cells need not follow that convention, so the result is only a hint.
-func GuessPlatform(cell string) string { return cell[:max(0, strings.LastIndexByte(cell, '-'))] }
