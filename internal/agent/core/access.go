@@ -16,11 +16,11 @@ func (c *Cell) GetDataBytes(objectID uint64) int64 {
 	return c.findObject(objectID).getRecord().GetReservedBytes()
 }
 
-// BeginPush admits a push of an object from peerCell, and returns the grant for
-// its receipt. The grant is 0 if the schedule does not designate both cells, or
+// BeginPush admits a push of an object from peerCell, and returns the replica token for
+// its receipt. The token is 0 if the schedule does not designate both cells, or
 // not yet. Otherwise nothing of the object is deleted until EndPush, except
 // versions older than the acknowledged one.
-func (c *Cell) BeginPush(objectID uint64, peerCell string) (grant uint64) {
+func (c *Cell) BeginPush(objectID uint64, peerCell string) (replicaToken uint64) {
 	o := c.findObject(objectID)
 	if o.getRecord() == nil || o.replica == nil || !c.MayRead(objectID, peerCell) || o.isDeleting() {
 		return 0
@@ -37,7 +37,7 @@ func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
 	if ledger.CompareVersions(content, o.received) > 0 {
 		o.received = content
 	}
-	if !o.isHeld && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
+	if !o.isPresent && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
 		c.invalidateCheck(o)
 	}
 	c.wakeJob(objectID)
@@ -67,7 +67,7 @@ func (c *Cell) SuspectObject(objectID uint64) {
 // RecheckObject records that a read of the object has missed a version, which
 // may only have been superseded.
 func (c *Cell) RecheckObject(objectID uint64) {
-	if o := c.findObject(objectID); o != nil && o.isHeld {
+	if o := c.findObject(objectID); o != nil && o.isPresent {
 		c.invalidateCheck(o)
 	}
 }

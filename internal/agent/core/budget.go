@@ -64,6 +64,12 @@ func (c *Cell) SetReading(reading Reading) { c.budget.reading = reading }
 // SetRecentBytes sets the bytes that the cell has received in the last HeatDecayTime, or has requested and awaits.
 func (c *Cell) SetRecentBytes(byteCount int64) { c.budget.recentBytes = byteCount }
 
+// GetFreeHeat returns the heat that the jobs leave for reception, once they have every increase that waits for heat to decay.
+func (c *Cell) GetFreeHeat() int64 { return c.budget.freeHeat }
+
+// IsShedding reports whether any job gets less than its profile grants.
+func (c *Cell) IsShedding() bool { return c.budget.granted != c.budget.demand }
+
 // updateDemand sets what the job's profile grants now, and wakes the job when that changes.
 func (c *Cell) updateDemand(j *job) {
 	var demand load
@@ -107,13 +113,14 @@ func (c *Cell) enforceLimits() {
 	jobHeat := b.demand.heat
 	if b.demand.fitsIn(presentLimit) {
 		c.applyGrants(c.visitedJobs, nil)
-		if b.granted != b.demand { // A cut has ended.
+		if c.IsShedding() { // A cut has ended.
 			c.applyGrants(c.jobs.all, nil)
 		}
 	} else {
 		jobs := slices.DeleteFunc(slices.Clone(c.jobs.all), func(j *job) bool { return j.demand == load{} && j.granted == load{} })
-		grants := shed(jobs, limit)
-		if jobHeat = sumLoads(grants).heat; jobHeat > presentLimit.heat {
+		grants := computeSheddingGrants(jobs, limit)
+		jobHeat = sumLoads(grants).heat
+		if jobHeat > presentLimit.heat {
 			// Increases wait, so that a new job does not displace one that runs.
 			grants = capGrants(jobs, grants, presentLimit)
 			b.wakeAt = c.now + heatPollInterval
@@ -165,7 +172,7 @@ func capGrants(jobs []*job, grants []load, limit load) []load {
 	}
 	total := sumLoads(capped)
 	if !total.fitsIn(limit) { // A segment has more heat for less power.
-		return shed(jobs, limit)
+		return computeSheddingGrants(jobs, limit)
 	}
 	for index, grant := range grants {
 		if raised := total.add(grant).subtract(capped[index]); raised.fitsIn(limit) {
@@ -214,9 +221,9 @@ func (c *Cell) grantPower(j *job, granted load) {
 	}
 }
 
-// shed sorts jobs by precedence, and returns their grants within limit. Within
+// computeSheddingGrants sorts jobs by precedence, and returns their grants within limit. Within
 // a shedding class, every job gets its minimum before any gets more.
-func shed(jobs []*job, limit load) []load {
+func computeSheddingGrants(jobs []*job, limit load) []load {
 	slices.SortStableFunc(jobs, func(a, b *job) int { return ledger.CompareSheddingOrder(a.getRecord(), b.getRecord()) })
 	grants := make([]load, len(jobs))
 	for start, end := 0, 0; start < len(jobs); start = end {

@@ -80,7 +80,9 @@ type Cell struct {
 // NewCell returns a cell without a schedule or a reading. It runs nothing until it has both.
 func NewCell(config Config, effects Effects) *Cell {
 	c := &Cell{config: config, effects: effects, wakeAt: Never, reporters: map[uint64]*job{}, commitLimiter: commitLimiter{}}
-	c.store.scrubAt, c.store.retryAt, c.disk.probeAt = Never, Never, Never
+	c.store.scrubAt = Never
+	c.store.retryAt = Never
+	c.disk.probeAt = Never
 	for _, id := range config.StoredObjects {
 		c.getObject(id).isStored = true
 	}
@@ -97,7 +99,7 @@ func (c *Cell) ListRetained() []*ledgerpb.Instance {
 	var retained []*ledgerpb.Instance
 	for _, j := range c.jobs.all {
 		if j.phase == phaseExited {
-			retained = append(retained, j.identify())
+			retained = append(retained, j.getInstance())
 		}
 	}
 	return retained

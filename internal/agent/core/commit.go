@@ -20,8 +20,8 @@ type commit struct {
 
 	workDone    int64
 	outputCount uint64
-	// ticket is the last checkpoint request that the version answers.
-	ticket uint64
+	// requestID is the last checkpoint request that the version answers.
+	requestID uint64
 
 	// replicas is the object's replicas when replication began; nil before that,
 	// and when it must be repeated.
@@ -34,14 +34,14 @@ type commit struct {
 }
 
 // RequestCheckpoint asks for a checkpoint on behalf of a job, and returns the
-// ticket that Effects.AcknowledgeRequests will name, or 0 if the instance is gone.
-func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (ticket uint64) {
+// request id that Effects.AcknowledgeRequests will name, or 0 if the instance is gone.
+func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (requestID uint64) {
 	j := c.wakeJob(taskID)
 	if j == nil || j.epoch != epoch {
 		return 0
 	}
-	j.requestTicket++
-	return j.requestTicket
+	j.lastRequestID++
+	return j.lastRequestID
 }
 
 // scheduleNextCheckpoint schedules a periodic checkpoint after the instance's first.
@@ -62,8 +62,8 @@ func (c *Cell) advanceCommit(j *job) {
 	if j.phase == phaseRunning {
 		c.chooseCommit(j)
 	}
-	k := j.commit
-	if k == nil {
+	pending := j.commit
+	if pending == nil {
 		return
 	}
 	if j.operation != nil {
@@ -73,12 +73,12 @@ func (c *Cell) advanceCommit(j *job) {
 	if !c.isDue(j, j.retry.retryAt) {
 		return
 	}
-	if !k.isCaptured {
+	if !pending.isCaptured {
 		c.startCapture(j)
 	}
 	switch {
-	case !k.isCaptured:
-	case ledger.HasData(k.content) && k.replicas == nil:
+	case !pending.isCaptured:
+	case ledger.HasData(pending.content) && pending.replicas == nil:
 		c.startReplication(j)
 	default:
 		c.reportCommit(j)
@@ -91,11 +91,11 @@ func (c *Cell) observeAcknowledgement(j *job) {
 	if stagedCount := j.outputCount - acknowledged.GetOutputCount(); stagedCount < uint64(len(j.outputs)) {
 		j.outputs = j.outputs[uint64(len(j.outputs))-stagedCount:]
 	}
-	k := j.commit
-	if k != nil && k.purpose > PurposePrecopy && k.isCaptured && ledger.CompareVersions(acknowledged.GetContent(), k.content) >= 0 {
-		if k.ticket > j.answeredTicket {
-			j.answeredTicket = k.ticket
-			c.effects.AcknowledgeRequests(j.id, k.ticket)
+	pending := j.commit
+	if pending != nil && pending.purpose > PurposePrecopy && pending.isCaptured && ledger.CompareVersions(acknowledged.GetContent(), pending.content) >= 0 {
+		if pending.requestID > j.answeredRequestID {
+			j.answeredRequestID = pending.requestID
+			c.effects.AcknowledgeRequests(j.id, pending.requestID)
 		}
 		c.dropCommit(j)
 	}
@@ -103,9 +103,9 @@ func (c *Cell) observeAcknowledgement(j *job) {
 
 // chooseCommit begins a checkpoint if one is due and no move is using the link for the job.
 func (c *Cell) chooseCommit(j *job) {
-	isRequested := j.requestTicket > j.answeredTicket
+	isRequested := j.lastRequestID > j.answeredRequestID
 	switch {
-	case j.move != nil && (j.move.isAdmitted || j.hasMadeLastRequest()):
+	case j.move != nil && (j.move.isAdmitted() || j.hasFinalRequest()):
 	case isRequested && j.commit == nil:
 		c.beginCheckpoint(j, PurposeRequested)
 	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():
@@ -130,7 +130,7 @@ func (c *Cell) dropCommit(j *job) {
 }
 
 func (c *Cell) startCapture(j *job) {
-	k := j.commit
+	pending := j.commit
 	o := c.findObject(j.id)
 	record := o.getRecord()
 	if ledger.NeedsObject(j.task.Spec) && (record == nil || o.isDeleting()) {
@@ -138,20 +138,20 @@ func (c *Cell) startCapture(j *job) {
 	}
 	partCount := j.countParts()
 	j.lastSequence += uint64(partCount)
-	k.content = &ledgerpb.Content{Epoch: j.epoch, Sequence: j.lastSequence}
-	k.workDone, k.ticket = j.workDone, j.requestTicket
+	pending.content = &ledgerpb.Content{Epoch: j.epoch, Sequence: j.lastSequence}
+	pending.workDone, pending.requestID = j.workDone, j.lastRequestID
 	j.capturedWork = j.workDone
 	if j.exit != nil {
-		k.workDone = j.exit.WorkDone
+		pending.workDone = j.exit.WorkDone
 	}
 	j.scheduleNextCheckpoint(c.now)
 	if record == nil {
-		c.completeCapture(j, Result{Content: k.content})
+		c.completeCapture(j, Result{Content: pending.content})
 		return
 	}
 	o.markStored()
 	operation := &Operation{
-		Kind: OperationCapture, Content: k.content, Purpose: k.purpose, WorkDone: k.workDone, OutputCount: j.outputCount,
+		Kind: OperationCapture, Content: pending.content, Purpose: pending.purpose, WorkDone: pending.workDone, OutputCount: j.outputCount,
 		HasFailed: j.exit.GetExitCode() != 0 || j.exit.GetFailure() != "",
 	}
 	if partCount > 1 {
@@ -161,23 +161,25 @@ func (c *Cell) startCapture(j *job) {
 }
 
 func (c *Cell) completeCapture(j *job, result Result) {
-	k := j.commit
-	k.bytesSent += result.BytesSent
+	pending := j.commit
+	pending.bytesSent += result.BytesSent
 	if rate := j.getWorkRate(); rate > 0 {
 		c.visitJob(j)
-		j.workDone = max(k.workDone, j.workDone-rate*result.PausedTime)
+		j.workDone = max(pending.workDone, j.workDone-rate*result.PausedTime)
 	}
 	switch result.Status {
 	case StatusOK:
-		k.content, k.outputCount, k.isCaptured = result.Content, j.outputCount, true
-		k.workDone -= result.UnsavedWork
-		if k.purpose == PurposeResult {
+		pending.content = result.Content
+		pending.outputCount = j.outputCount
+		pending.isCaptured = true
+		pending.workDone -= result.UnsavedWork
+		if pending.purpose == PurposeResult {
 			j.exit.SuspectedCellFault = SanitizeMessage(result.SuspectedCellFault)
 			c.sealExit(j)
-		} else if k.purpose != PurposePrecopy {
+		} else if pending.purpose != PurposePrecopy {
 			c.recordEvent(j, &umbrav1.JobEvent{
 				Kind:              umbrav1.JobEventKind_JOB_EVENT_KIND_CHECKPOINT_CAPTURED,
-				CheckpointVersion: k.content.Sequence, StateDigest: k.content.StateTree, Outputs: j.announceOutputs(),
+				CheckpointVersion: pending.content.Sequence, StateDigest: pending.content.StateTree, Outputs: j.announceOutputs(),
 			})
 		}
 	case StatusJobFailed:
@@ -208,8 +210,8 @@ func (c *Cell) listChain(j *job, record *ledgerpb.Object) []string {
 	return slices.DeleteFunc(chain, func(name string) bool { return name == c.config.Name })
 }
 
-func (k *commit) isPartOfMove() bool {
-	return k.purpose == PurposeHandoff || k.purpose == PurposePrecopy
+func (pending *commit) isPartOfMove() bool {
+	return pending.purpose == PurposeHandoff || pending.purpose == PurposePrecopy
 }
 
 // isAnyFetching reports whether one of cells is already receiving the object from elsewhere.
@@ -218,19 +220,19 @@ func isAnyFetching(record *ledgerpb.Object, cells []string) bool {
 }
 
 func (c *Cell) startReplication(j *job) {
-	k, record := j.commit, c.findObject(j.id).getRecord()
+	pending, record := j.commit, c.findObject(j.id).getRecord()
 	chain := c.listChain(j, record)
-	if record == nil || k.purpose != PurposeResult && isAnyFetching(record, chain) {
+	if record == nil || pending.purpose != PurposeResult && isAnyFetching(record, chain) {
 		return
 	}
-	k.replicas, k.probeAt = record.Replicas, c.now+k.getProbeInterval()
-	j.wakeBy(k.probeAt)
-	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: k.content, Purpose: k.purpose, Cells: chain})
+	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()
+	j.wakeBy(pending.probeAt)
+	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain})
 }
 
 // getProbeInterval is short if a job or a result waits for the commit.
-func (k *commit) getProbeInterval() int64 {
-	if k.purpose == PurposePeriodic {
+func (pending *commit) getProbeInterval() int64 {
+	if pending.purpose == PurposePeriodic {
 		return 5_000
 	}
 	return 500
@@ -247,34 +249,34 @@ func (c *Cell) superviseReplication(j *job) {
 	if slices.ContainsFunc(j.operation.Cells, func(name string) bool { return !slices.Contains(chain, name) }) {
 		c.cancelOperation(j)
 		j.commit.replicas = nil
-	} else if k := j.commit; !k.isPartOfMove() && c.isDue(j, k.probeAt) {
+	} else if pending := j.commit; !pending.isPartOfMove() && c.isDue(j, pending.probeAt) {
 		c.reportReplicaFailure(j.id, "")
-		k.probeAt = c.now + k.getProbeInterval()
-		j.wakeBy(k.probeAt)
+		pending.probeAt = c.now + pending.getProbeInterval()
+		j.wakeBy(pending.probeAt)
 	}
 }
 
 func (c *Cell) completeReplication(j *job, operation *Operation, result Result) {
-	k := j.commit
-	k.bytesSent += result.BytesSent
+	pending := j.commit
+	pending.bytesSent += result.BytesSent
 	if result.Status != StatusOK {
-		k.replicas = nil
+		pending.replicas = nil
 		c.handleUnreadableVersion(j, result)
 		return
 	}
-	own := ledger.FindReplica(&ledgerpb.Object{Replicas: k.replicas}, c.config.Name)
-	k.receipts = append([]*ledgerpb.Receipt{{Cell: c.config.Name, Grant: own.GetGrant()}}, result.Receipts...)
+	own := ledger.FindReplica(&ledgerpb.Object{Replicas: pending.replicas}, c.config.Name)
+	pending.receipts = append([]*ledgerpb.Receipt{{Cell: c.config.Name, Grant: own.GetGrant()}}, result.Receipts...)
 	for _, name := range operation.Cells {
 		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {
 			c.reportFailedCell(j, name)
-			if k.isPartOfMove() {
-				k.replicas = nil
+			if pending.isPartOfMove() {
+				pending.replicas = nil
 				j.retry.recordFailure(c.now)
 				return
 			}
 		}
 	}
-	if k.purpose == PurposePrecopy {
+	if pending.purpose == PurposePrecopy {
 		c.completePrecopy(j)
 	}
 }

@@ -9,16 +9,16 @@ const (
 	commitBurst   = 100
 )
 
-// commitLimiter holds, for each tenant, the time by which its granted slots are paid for.
+// commitLimiter holds, for each tenant, the time by which its token bucket is full again.
 type commitLimiter map[string]int64
 
 // reserveSlot returns the time from which the tenant may begin one more checkpoint.
 func (l commitLimiter) reserveSlot(now int64, tenant string) int64 {
-	paidAt, isKnown := l[tenant]
+	refillAt, isKnown := l[tenant]
 	if !isKnown {
-		maps.DeleteFunc(l, func(_ string, paidAt int64) bool { return paidAt <= now })
+		maps.DeleteFunc(l, func(_ string, refillAt int64) bool { return refillAt <= now })
 	}
-	l[tenant] = max(now, paidAt) + commitSpacing
+	l[tenant] = max(now, refillAt) + commitSpacing
 	return max(now, l[tenant]-commitBurst*commitSpacing)
 }
 

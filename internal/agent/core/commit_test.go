@@ -73,7 +73,7 @@ func TestRequestIsAnsweredOnlyByLaterCapture(t *testing.T) {
 	task, _ := h.startJob(1, hour)
 	task.Checkpoint = h.checkpoint().Checkpoint
 	periodicNumber := h.lastNumber
-	ticket := h.cell.RequestCheckpoint(1, 1)
+	requestID := h.cell.RequestCheckpoint(1, 1)
 	if h.put(task); h.answeredUpTo != 0 {
 		t.Fatal("a checkpoint that preceded the request answered it")
 	}
@@ -81,8 +81,8 @@ func TestRequestIsAnsweredOnlyByLaterCapture(t *testing.T) {
 	h.capture(core.PurposeRequested)
 	h.replicate("a", "b")
 	task.Checkpoint = takeReport(h, (*pb.Report).GetCheckpoint).Checkpoint
-	if h.put(task); h.answeredUpTo != ticket {
-		t.Errorf("answered ticket = %d, expected %d", h.answeredUpTo, ticket)
+	if h.put(task); h.answeredUpTo != requestID {
+		t.Errorf("answered requestID = %d, expected %d", h.answeredUpTo, requestID)
 	}
 }
 

@@ -23,7 +23,7 @@ const (
 	diskReportInterval = 1_000
 )
 
-// diskWatchdog judges the cell's disk by a small synced write, which unlike other operations has a known cost and
+// diskWatchdog checks the cell's disk with a small synced write, which unlike other operations has a known cost and
 // waits for no peer. It probes only while operations last or fail, so a healthy, idle cell never does.
 type diskWatchdog struct {
 	// operationCount counts the operations in progress that write to the disk.
@@ -67,7 +67,8 @@ func (d *diskWatchdog) observeCompletion(operation *Operation, result Result) {
 	if operation.Kind == OperationReplicate || operation.Kind == OperationProbe {
 		return
 	}
-	if d.operationCount--; result.Status == StatusFailed || result.Status == StatusDiskAtFault {
+	d.operationCount--
+	if result.Status == StatusFailed || result.Status == StatusDiskAtFault {
 		d.isSuspect = true
 	}
 }
@@ -85,14 +86,16 @@ func (c *Cell) completeProbe(result Result) {
 	switch {
 	case result.Status != StatusOK:
 		d.successCount = 0
-		if d.failureCount++; d.failureCount >= faultProbeCount {
+		d.failureCount++
+		if d.failureCount >= faultProbeCount {
 			d.fault = SanitizeMessage("the disk fails its probe: " + result.Message)
 		}
 	case c.now-d.probeStartedAt > healthyProbeTime:
 		d.failureCount, d.successCount = 0, 0
 	default:
 		d.failureCount = 0
-		if d.successCount++; d.successCount >= recoveryProbeCount {
+		d.successCount++
+		if d.successCount >= recoveryProbeCount {
 			d.fault = ""
 		}
 	}

@@ -21,8 +21,8 @@ type Effects interface {
 	SetDraw(draw Draw)
 	// RecordEvent states what an instance did. The event's time is not set.
 	RecordEvent(event *umbrav1.JobEvent)
-	// AcknowledgeRequests answers the checkpoint requests of a task up to and including ticket.
-	AcknowledgeRequests(taskID, ticket uint64)
+	// AcknowledgeRequests answers the checkpoint requests of a task up to and including requestID.
+	AcknowledgeRequests(taskID, requestID uint64)
 	// SaveExit persists an exit in the background, for Config.Exits after a restart.
 	SaveExit(exit *ledgerpb.ExitReport)
 	// ForgetExit states that a saved exit is no longer needed.
@@ -62,7 +62,7 @@ const (
 	OperationDelete
 	// OperationList lists the stored versions of all objects.
 	OperationList
-	// OperationProbe writes and syncs a small file, and checks that the disk has room.
+	// OperationProbe writes and syncs a small file, and checks that the disk has free space.
 	OperationProbe
 )
 

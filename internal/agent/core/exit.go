@@ -71,7 +71,9 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 	c.dropCommit(j)
 	c.dropMove(j)
 	exit.Failure = SanitizeMessage(exit.Failure)
-	exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), c.getLedgerTime(), j.workDone
+	exit.Instance = j.getInstance()
+	exit.ExitedAt = c.getLedgerTime()
+	exit.WorkDone = j.workDone
 	if j.origin.Spec.Exec == nil {
 		exit.WorkDone = min(exit.WorkDone, getRequestedWork(j.origin))
 	}
@@ -86,7 +88,9 @@ func (c *Cell) exitInstance(j *job, exit *ledgerpb.ExitReport) {
 func (c *Cell) abandonInstance(j *job, exit *ledgerpb.ExitReport) {
 	if j.origin == nil {
 		exit.Failure = SanitizeMessage(exit.Failure)
-		exit.Instance, exit.ExitedAt, exit.WorkDone = j.identify(), j.exit.ExitedAt, j.exit.WorkDone
+		exit.Instance = j.getInstance()
+		exit.ExitedAt = j.exit.ExitedAt
+		exit.WorkDone = j.exit.WorkDone
 		j.exit, j.commit = exit, &commit{purpose: PurposeResult, isCaptured: true}
 		return
 	}
@@ -128,7 +132,7 @@ func (j *job) restoreExit(exit *ledgerpb.ExitReport) {
 }
 
 // recordLocalFailure handles a fault of this cell's own disk. A running job
-// carries on; one that depends on the disk to proceed is eventually given up.
+// carries on; one that depends on the disk to proceed is eventually reported as interrupted.
 func (c *Cell) recordLocalFailure(j *job, message string) {
 	j.retry.recordFailure(c.now)
 	count, isBlocked := j.retry.failureCount, j.phase == phaseExited || j.isWaiting

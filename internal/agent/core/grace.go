@@ -4,21 +4,21 @@ package core
 // and request a checkpoint. An instance gets one, however many moves are attempted.
 type gracePeriod struct {
 	endsAt int64
-	// ticket is the last checkpoint request before the signal.
-	ticket uint64
+	// requestID is the last checkpoint request before the signal.
+	requestID uint64
 }
 
-// hasMadeLastRequest reports whether the job waits in a request that followed its
+// hasFinalRequest reports whether the job waits in a request that followed its
 // stop signal. The final checkpoint of its move answers that request.
-func (j *job) hasMadeLastRequest() bool {
-	return j.grace != nil && j.requestTicket > max(j.grace.ticket, j.answeredTicket)
+func (j *job) hasFinalRequest() bool {
+	return j.grace != nil && j.lastRequestID > max(j.grace.requestID, j.answeredRequestID)
 }
 
 // followGracePeriod signals a job whose move is queued, and holds the move until
 // the job has responded. A job without power cannot respond, so nothing waits for it.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
-	if m == nil || m.isAdmitted || spec.StopSignal == "" {
+	if m == nil || m.isAdmitted() || spec.StopSignal == "" {
 		return
 	}
 	deadline := int64(Never)
@@ -27,11 +27,12 @@ func (c *Cell) followGracePeriod(j *job) {
 	}
 	hasPower := j.granted.power > 0
 	if j.grace == nil && hasPower && c.now < deadline {
-		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, ticket: j.requestTicket}
+		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, requestID: j.lastRequestID}
 		c.effects.SendStopSignal(j.id)
 	}
-	m.isInGrace = j.grace != nil && hasPower && !j.hasMadeLastRequest() && !c.isDue(j, min(j.grace.endsAt, deadline))
-	if m.isInGrace {
+	m.state = moveQueued
+	if j.grace != nil && hasPower && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
+		m.state = moveInGrace
 		// Power is granted after the jobs have advanced, so its loss does not wake the job.
 		j.wakeBy(c.now + gracePollInterval)
 	}

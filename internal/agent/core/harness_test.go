@@ -66,9 +66,9 @@ func (h *harness) SetDraw(draw core.Draw)                     { h.draw = draw }
 func (h *harness) RecordEvent(event *umbrav1.JobEvent) {
 	h.eventKinds = append(h.eventKinds, event.Kind)
 }
-func (h *harness) AcknowledgeRequests(_, ticket uint64) { h.answeredUpTo = ticket }
-func (h *harness) SaveExit(exit *pb.ExitReport)         { h.savedExits[exit.Instance.TaskId] = exit }
-func (h *harness) ForgetExit(taskID uint64)             { delete(h.savedExits, taskID) }
+func (h *harness) AcknowledgeRequests(_, requestID uint64) { h.answeredUpTo = requestID }
+func (h *harness) SaveExit(exit *pb.ExitReport)            { h.savedExits[exit.Instance.TaskId] = exit }
+func (h *harness) ForgetExit(taskID uint64)                { delete(h.savedExits, taskID) }
 
 // newDisconnectedHarness returns a cell that has a reading and no session.
 func newDisconnectedHarness(t testing.TB, config core.Config) *harness {

@@ -56,7 +56,9 @@ func (c *Cell) advanceInventory() (wakeAt int64) {
 
 func (c *Cell) completeListing(result Result) {
 	v := &c.inventory
-	v.isListing, v.isListed, v.unreported = false, result.Status == StatusOK, result.Versions
+	v.isListing = false
+	v.isListed = result.Status == StatusOK
+	v.unreported = result.Versions
 	if !v.isListed {
 		v.retry.recordFailure(c.now)
 	}

@@ -70,9 +70,9 @@ type instance struct {
 	outputCount            uint64
 	unannouncedOutputCount int
 	// capturedWork is the work at the last capture.
-	capturedWork                  int64
-	checkpointAt                  int64
-	requestTicket, answeredTicket uint64
+	capturedWork                     int64
+	checkpointAt                     int64
+	lastRequestID, answeredRequestID uint64
 	// isWaiting tells whether a checkpoint request has been unanswered since workTime.
 	isWaiting bool
 	// If hasCommitSlot, the next checkpoint may begin at commitSlotAt.
@@ -89,7 +89,9 @@ type instance struct {
 	exit *ledgerpb.ExitReport
 }
 
-func (j *job) identify() *ledgerpb.Instance { return &ledgerpb.Instance{TaskId: j.id, Epoch: j.epoch} }
+func (j *job) getInstance() *ledgerpb.Instance {
+	return &ledgerpb.Instance{TaskId: j.id, Epoch: j.epoch}
+}
 
 // wakeBy makes the job due at time, or earlier.
 func (j *job) wakeBy(time int64) { j.wakeAt = min(j.wakeAt, time) }
@@ -150,7 +152,7 @@ func (c *Cell) advanceJob(j *job) {
 		c.followGracePeriod(j)
 		c.advanceCommit(j)
 	}
-	j.isWaiting = j.requestTicket > j.answeredTicket
+	j.isWaiting = j.lastRequestID > j.answeredRequestID
 	c.updateDemand(j)
 }
 
@@ -209,7 +211,8 @@ func (c *Cell) stopInstance(j *job) {
 	// A leader of 0.1.0 names no unsaved logs, and expects those of a finished task to be kept.
 	isNamed := ledger.HasUnsavedLogs(o.getRecord(), c.config.Name) || o.getRecord().GetExpiresAt() != 0
 	keepsLogs := j.hasUnsavedLogs && isNamed && !o.isDeleting()
-	if j.hasUnsavedLogs = false; keepsLogs {
+	j.hasUnsavedLogs = false
+	if keepsLogs {
 		o.markStored()
 	}
 	c.startJobOperation(j, &Operation{Kind: OperationStop, Task: j.directoryOwner, KeepsLogs: keepsLogs})
@@ -304,6 +307,9 @@ func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
 }
 
 func (c *Cell) recordEvent(j *job, event *umbrav1.JobEvent) {
-	event.Cell, event.Tenant, event.RequestId, event.Epoch = c.config.Name, j.origin.Tenant, j.origin.RequestId, j.epoch
+	event.Cell = c.config.Name
+	event.Tenant = j.origin.Tenant
+	event.RequestId = j.origin.RequestId
+	event.Epoch = j.epoch
 	c.effects.RecordEvent(event)
 }

@@ -23,7 +23,9 @@ func (c *Cell) getJob(id uint64) *job {
 	t := &c.jobs
 	index, exists := slices.BinarySearch(t.ids, id)
 	if !exists {
-		t.all, t.ids, t.wakeTimes = slices.Insert(t.all, index, &job{id: id}), slices.Insert(t.ids, index, id), slices.Insert(t.wakeTimes, index, 0)
+		t.all = slices.Insert(t.all, index, &job{id: id})
+		t.ids = slices.Insert(t.ids, index, id)
+		t.wakeTimes = slices.Insert(t.wakeTimes, index, 0)
 	}
 	return t.all[index]
 }
@@ -45,6 +47,8 @@ func (t *jobTable) update(j *job) {
 	index, _ := slices.BinarySearch(t.ids, j.id)
 	t.wakeTimes[index] = j.wakeAt
 	if j.isObsolete {
-		t.all, t.ids, t.wakeTimes = slices.Delete(t.all, index, index+1), slices.Delete(t.ids, index, index+1), slices.Delete(t.wakeTimes, index, index+1)
+		t.all = slices.Delete(t.all, index, index+1)
+		t.ids = slices.Delete(t.ids, index, index+1)
+		t.wakeTimes = slices.Delete(t.wakeTimes, index, index+1)
 	}
 }

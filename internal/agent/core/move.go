@@ -39,26 +39,40 @@ const (
 	maxDisconnectedPause = 3_000
 )
 
+// moveState is the progress of a move on its source. It only increases, except between the first two states.
+type moveState uint8
+
+const (
+	// moveQueued: the move waits for the link.
+	moveQueued moveState = iota
+	// moveInGrace: the move is out of the queue while the job responds to its stop signal.
+	moveInGrace
+	// movePrecopying: the state is copied while the job runs.
+	movePrecopying
+	// movePaused: the job is paused for the last delta.
+	movePaused
+	// moveReported: the handoff has been reported, and so may commit.
+	moveReported
+)
+
 // move is the source's side of one move attempt.
 //
-// A move waits in a queue, ordered by attempt, until the link has room for it.
+// A move waits in a queue, ordered by attempt, until the link has capacity for it.
 // It then copies the state while the job runs, pauses the job, and commits the
 // last delta. The job stays paused until the record changes: a transfer of the
 // epoch removes the instance, and an abort removes only the move.
 type move struct {
-	attempt uint64
-	// isInGrace keeps the move out of the queue while the job responds to its stop signal.
-	isInGrace  bool
-	isAdmitted bool
-	isPaused   bool
-	// isReported is set once the handoff has been reported, and so may commit.
-	isReported bool
+	attempt    uint64
+	state      moveState
 	roundCount int
 	// unsentBytes estimates what the next round must send.
 	unsentBytes int64
 }
 
-func (j *job) isPausedForMove() bool { return j.move != nil && j.move.isPaused }
+// isAdmitted reports whether the move has left the queue for the link.
+func (m *move) isAdmitted() bool { return m.state >= movePrecopying }
+
+func (j *job) isPausedForMove() bool { return j.move != nil && j.move.state >= movePaused }
 
 // countParts returns the number of parts in which the job's commit is captured.
 func (j *job) countParts() int {
@@ -71,13 +85,13 @@ func (j *job) countParts() int {
 // followMove makes the job's move that of its record.
 func (c *Cell) followMove(j *job) {
 	attempt := j.task.Move.GetAttempt()
-	// A handoff that was never reported cannot commit, so a job that is cut off may run on.
-	isCutOff := j.isPausedForMove() && !j.move.isReported && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
-	if j.move != nil && j.move.attempt != attempt || isCutOff {
-		if j.move.isPaused {
+	// A handoff that was never reported cannot commit, so a job without a session may resume.
+	isPauseExpired := j.move != nil && j.move.state == movePaused && !c.isSynchronized && c.isDue(j, c.sessionEndedAt+maxDisconnectedPause)
+	if j.move != nil && j.move.attempt != attempt || isPauseExpired {
+		if j.isPausedForMove() {
 			c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
 		}
-		if j.move.isAdmitted {
+		if j.move.isAdmitted() {
 			c.dropCommit(j)
 		}
 		c.dropMove(j)
@@ -97,7 +111,7 @@ func (c *Cell) dropMove(j *job) {
 
 func (c *Cell) countMove(j *job, delta int) {
 	c.moveCount += delta
-	if !j.move.isAdmitted {
+	if !j.move.isAdmitted() {
 		c.queuedMoveCount += delta
 	}
 	if len(j.origin.Spec.Platforms) == 1 {
@@ -115,7 +129,7 @@ func (c *Cell) computeSendRate() int64 {
 	return c.budget.reading.LinkRate
 }
 
-// admitMoves starts queued moves while the link has room.
+// admitMoves starts queued moves while the link has capacity.
 func (c *Cell) admitMoves() {
 	if c.queuedMoveCount == 0 || !c.isSynchronized {
 		return
@@ -124,8 +138,8 @@ func (c *Cell) admitMoves() {
 	var link linkUsage
 	for _, j := range c.jobs.all {
 		switch m := j.move; {
-		case m == nil || m.isInGrace:
-		case !m.isAdmitted:
+		case m == nil || m.state == moveInGrace:
+		case !m.isAdmitted():
 			queued = append(queued, j)
 		case j.operation != nil && j.retry.failureCount == 0:
 			link.addMove(j)
@@ -136,11 +150,12 @@ func (c *Cell) admitMoves() {
 		m := j.move
 		if !ledger.NeedsObject(j.task.Spec) {
 			c.admitMove(j, false)
-		} else if !c.isFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
+		} else if !c.isLinkFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
 			m.unsentBytes = c.estimateUnsentBytes(j)
-			if isPrecopy := c.needsPrecopy(j); c.hasRoom(link, j, isPrecopy) {
+			if isPrecopy := c.needsPrecopy(j); c.hasLinkCapacity(link, j, isPrecopy) {
 				// A job that reached its max_duration while paused exits here, and then has no move.
-				if c.admitMove(j, isPrecopy); j.move != nil {
+				c.admitMove(j, isPrecopy)
+				if j.move != nil {
 					link.addMove(j)
 				}
 			}
@@ -153,8 +168,8 @@ func (c *Cell) admitMoves() {
 // small state of which the chain has most.
 func (c *Cell) needsPrecopy(j *job) bool {
 	unsentBytes, stateBytes := j.move.unsentBytes, j.task.Spec.StateBytes
-	isSmallAndWarm := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*unsentBytes <= stateBytes
-	return !isSmallAndWarm && 2*c.estimateRewrite(j, unsentBytes) <= unsentBytes
+	isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*unsentBytes <= stateBytes
+	return !isSmallAndReplicated && 2*c.estimateRewrite(j, unsentBytes) <= unsentBytes
 }
 
 // linkUsage sums the moves that are capturing or sending.
@@ -165,23 +180,23 @@ type linkUsage struct {
 
 func (u *linkUsage) addMove(j *job) {
 	m := j.move
-	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && (!m.isPaused || m.roundCount == 0) {
+	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && (!j.isPausedForMove() || m.roundCount == 0) {
 		u.captureCount++
 	}
 	u.moveCount++
 	u.unsentBytes += m.unsentBytes
-	if m.isPaused {
+	if j.isPausedForMove() {
 		u.pausedCount++
 		u.pausedBytes += m.unsentBytes
 	}
 }
 
-func (c *Cell) isFull(link linkUsage) bool {
+func (c *Cell) isLinkFull(link linkUsage) bool {
 	return link.captureCount >= maxConcurrentCaptures || link.moveCount >= maxAdmittedMoves && link.unsentBytes >= c.countLinkBytes(admittedLinkTime)
 }
 
-// hasRoom reports whether the job would lose little by waiting on the link rather than in the queue.
-func (c *Cell) hasRoom(link linkUsage, j *job, isPrecopy bool) bool {
+// hasLinkCapacity reports whether the job would lose little by waiting on the link rather than in the queue.
+func (c *Cell) hasLinkCapacity(link linkUsage, j *job, isPrecopy bool) bool {
 	if isPrecopy {
 		return link.moveCount < minAdmittedMoves || c.estimateRewrite(j, link.unsentBytes) <= j.task.Spec.StateBytes/staleShareDivisor
 	}
@@ -197,7 +212,7 @@ func (c *Cell) admitMove(j *job, isPrecopy bool) {
 	c.visitJob(j)
 	c.dropCommit(j)
 	c.queuedMoveCount--
-	j.move.isAdmitted = true
+	j.move.state = movePrecopying
 	c.beginRound(j, isPrecopy)
 	c.advanceJob(j)
 }
@@ -218,7 +233,7 @@ func (c *Cell) beginRound(j *job, isPrecopy bool) {
 		j.commit = &commit{purpose: PurposePrecopy}
 		return
 	}
-	j.move.isPaused = true
+	j.move.state = movePaused
 	j.commit = &commit{purpose: PurposeHandoff}
 	c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED, ForMove: true})
 }

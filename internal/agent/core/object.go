@@ -38,9 +38,9 @@ type object struct {
 	isStored bool
 	// hasOnlyLogs is set once releaseAbandonedData has deleted the rest.
 	hasOnlyLogs bool
-	// checked is the version last looked for, and isHeld tells whether it was there.
-	checked *ledgerpb.Content
-	isHeld  bool
+	// checked is the version last looked for, and isPresent tells whether it was there.
+	checked   *ledgerpb.Content
+	isPresent bool
 	// isSuspect is set while only a scrub can show that a version is intact.
 	isSuspect  bool
 	scrubbedAt int64
@@ -85,7 +85,7 @@ func (o *object) getRecord() *ledgerpb.Object {
 // markStored records that the chunk store may get a version or logs of the object.
 func (o *object) markStored() { o.isStored, o.hasOnlyLogs = true, false }
 
-// isDeleting reports whether the data of an earlier grant is being deleted. Nothing may be stored meanwhile.
+// isDeleting reports whether the data of an earlier replica token is being deleted. Nothing may be stored meanwhile.
 func (o *object) isDeleting() bool { return o.operation != nil && o.operation.Kind == OperationDelete }
 
 // mayRestore reports whether content is stored as far as the cell knows. o may be nil.
@@ -94,7 +94,7 @@ func (o *object) mayRestore(content *ledgerpb.Content) bool {
 		return false
 	}
 	if o.checked != nil && ledger.CompareVersions(o.checked, content) == 0 {
-		return o.isHeld
+		return o.isPresent
 	}
 	return o.replica.GetVerified()
 }
@@ -104,14 +104,22 @@ func (o *object) findNewestVersion() *ledgerpb.Content {
 	if o == nil {
 		return nil
 	}
-	if o.isHeld && ledger.CompareVersions(o.checked, o.received) > 0 {
+	if o.isPresent && ledger.CompareVersions(o.checked, o.received) > 0 {
 		return o.checked
 	}
 	return o.received
 }
 
+// forgetVersions records that the stored versions are being deleted.
+func (o *object) forgetVersions() {
+	o.checked, o.isPresent = nil, false
+	o.received = nil
+}
+
 func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
-	o.record, o.replica, o.retry = record, ledger.FindReplica(record, c.config.Name), backoff{}
+	o.record = record
+	o.replica = ledger.FindReplica(record, c.config.Name)
+	o.retry = backoff{}
 	c.queueObject(o)
 	if j := c.wakeJob(o.id); j != nil {
 		// New replicas may be what a failed commit was waiting for.
@@ -144,7 +152,9 @@ func (c *Cell) advanceObjects() {
 	}
 	for len(s.queue) > 0 && s.localOperationCount < maxLocalOperations {
 		o := s.queue[0]
-		s.queue[0], s.queue, o.isQueued = nil, s.queue[1:], false
+		s.queue[0] = nil
+		s.queue = s.queue[1:]
+		o.isQueued = false
 		c.advanceObject(o)
 	}
 }
@@ -153,8 +163,8 @@ func (c *Cell) advanceObject(o *object) {
 	content := o.record.GetContent()
 	switch {
 	case o.operation != nil:
-		isUseless := o.record == nil || !o.replica.GetFetching() || ledger.CompareVersions(content, o.operation.Content) != 0
-		if o.operation.Kind == OperationFetch && isUseless && !o.isCancelled {
+		isObsolete := o.record == nil || !o.replica.GetFetching() || ledger.CompareVersions(content, o.operation.Content) != 0
+		if o.operation.Kind == OperationFetch && isObsolete && !o.isCancelled {
 			o.isCancelled = true
 			c.effects.CancelOperation(o.operation)
 		}
@@ -170,9 +180,9 @@ func (c *Cell) advanceObject(o *object) {
 			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(),
 			IsCounted: o.replica.GetVerified(),
 		})
-	case o.isHeld != o.replica.GetVerified() || o.isHeld && o.replica.GetFetching():
+	case o.isPresent != o.replica.GetVerified() || o.isPresent && o.replica.GetFetching():
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
-			ObjectId: o.id, Grant: o.replica.GetGrant(), Epoch: content.Epoch, Sequence: content.Sequence, Verified: o.isHeld,
+			ObjectId: o.id, Grant: o.replica.GetGrant(), Epoch: content.Epoch, Sequence: content.Sequence, Verified: o.isPresent,
 		}}})
 		// The report is repeated until a new record arrives.
 		o.retry.failureCount = max(o.retry.failureCount, 5)
@@ -213,7 +223,7 @@ func (c *Cell) releaseObject(o *object) {
 		index, _ := c.searchObjects(o.id)
 		c.store.objects = slices.Delete(c.store.objects, index, index+1)
 	} else if !c.isReconciling() {
-		o.checked, o.received, o.isHeld = nil, nil, false
+		o.forgetVersions()
 		c.startObjectOperation(o, &Operation{Kind: OperationDelete})
 	}
 }
@@ -225,13 +235,15 @@ func (c *Cell) releaseAbandonedData(o *object) {
 	isInUse := o.pushCount > 0 || j != nil && (j.operation != nil || j.directoryOwner != nil)
 	isAbandoned := o.replica == nil || o.record.ExpiresAt != 0 && o.record.Name == ""
 	if isAbandoned && o.isStored && !o.hasOnlyLogs && !isInUse && !c.isReconciling() {
-		o.checked, o.received, o.isHeld = nil, nil, false
+		o.forgetVersions()
 		c.startObjectOperation(o, &Operation{Kind: OperationDelete, KeepsLogs: true})
 	}
 }
 
 func (c *Cell) startObjectOperation(o *object, operation *Operation) {
-	operation.ID, o.operation, o.isCancelled = o.id, operation, false
+	operation.ID = o.id
+	o.operation = operation
+	o.isCancelled = false
 	operation.DataBytes = o.record.GetReservedBytes()
 	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling()
 	c.countOperation(operation, 1)
@@ -254,16 +266,18 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	c.wakeJob(o.id)
 	switch {
 	case operation.Kind == OperationDelete && result.Status == StatusOK:
-		o.isStored, o.hasOnlyLogs, o.isSuspect = operation.KeepsLogs, operation.KeepsLogs, false
+		o.isStored = operation.KeepsLogs
+		o.hasOnlyLogs = operation.KeepsLogs
+		o.isSuspect = false
 	case operation.Kind == OperationCheck && o.isCancelled:
 	case operation.Kind == OperationCheck && result.Status == StatusLost:
-		o.checked, o.isHeld = operation.Content, false
+		o.checked, o.isPresent = operation.Content, false
 		o.isSuspect = o.isSuspect || operation.IsCounted
 	case operation.Kind == OperationCheck && result.Status == StatusOK:
-		o.checked, o.isHeld = operation.Content, true
+		o.checked, o.isPresent = operation.Content, true
 		o.isSuspect = o.isSuspect && !operation.Scrub
 	case operation.Kind == OperationFetch && result.Status == StatusOK:
-		o.checked, o.isHeld = operation.Content, true
+		o.checked, o.isPresent = operation.Content, true
 	case !o.isCancelled:
 		o.retry.recordFailure(c.now)
 		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
@@ -275,7 +289,7 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 // markLost records that content could not be read.
 func (c *Cell) markLost(o *object, content *ledgerpb.Content) {
 	c.suspectObject(o)
-	o.checked, o.isHeld = content, false
+	o.checked, o.isPresent = content, false
 }
 
 // suspectObject has the object scrubbed before its copy counts again.
@@ -286,7 +300,7 @@ func (c *Cell) suspectObject(o *object) {
 
 // invalidateCheck makes the cell look for the acknowledged version again.
 func (c *Cell) invalidateCheck(o *object) {
-	o.checked, o.isHeld = nil, false
+	o.checked, o.isPresent = nil, false
 	if o.operation != nil && o.operation.Kind == OperationCheck {
 		o.isCancelled = true
 	}
@@ -300,7 +314,7 @@ func (c *Cell) scrubNextObject() {
 		index, _ := c.searchObjects(s.scrubbedID + 1)
 		o := s.objects[index%len(s.objects)]
 		s.scrubbedID = o.id
-		if o.isHeld && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
+		if o.isPresent && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
 			o.scrubbedAt = c.now
 			c.suspectObject(o)
 		}

@@ -45,8 +45,8 @@ func (c *Cell) ApplyResult(now int64, number uint64) bool {
 		return false
 	}
 	delete(c.reporters, number)
-	if k := j.report.commit; k == j.commit {
-		k.replicas = nil
+	if pending := j.report.commit; pending == j.commit {
+		pending.replicas = nil
 		j.retry.recordFailure(c.now)
 	}
 	j.report = pendingReport{}
@@ -69,29 +69,29 @@ func (c *Cell) reportCommit(j *job) {
 		return
 	}
 	delete(c.reporters, j.report.number)
-	k := j.commit
+	pending := j.commit
 	var checkpoint *ledgerpb.Checkpoint
-	if k.content != nil && (j.exit == nil || j.exit.Result != nil) {
+	if pending.content != nil && (j.exit == nil || j.exit.Result != nil) {
 		checkpoint = &ledgerpb.Checkpoint{
-			Content: k.content, WorkDone: k.workDone, OutputCount: k.outputCount, NewOutputs: j.listNewOutputs(),
+			Content: pending.content, WorkDone: pending.workDone, OutputCount: pending.outputCount, NewOutputs: j.listNewOutputs(),
 		}
 	}
 	report := &ledgerpb.Report{}
 	if exit := j.exit; exit != nil {
 		report.Kind = &ledgerpb.Report_Exit{Exit: &ledgerpb.ExitReport{
 			Instance: exit.Instance, ExitCode: exit.ExitCode, Failure: exit.Failure, WorkDone: exit.WorkDone,
-			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: k.receipts,
+			ExitedAt: exit.ExitedAt, Interrupted: exit.Interrupted, Result: checkpoint, Receipts: pending.receipts,
 			SuspectedCellFault: exit.SuspectedCellFault,
 		}}
 	} else {
-		request := &ledgerpb.CheckpointReport{Instance: j.identify(), Checkpoint: checkpoint, Receipts: k.receipts, TransferredBytes: k.priorBytes + k.bytesSent}
-		if k.purpose == PurposeHandoff {
+		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}
+		if pending.purpose == PurposeHandoff {
 			request.MoveAttempt = j.move.attempt
-			j.move.isReported = true
+			j.move.state = moveReported
 		}
 		report.Kind = &ledgerpb.Report_Checkpoint{Checkpoint: request}
 	}
-	j.report = pendingReport{number: c.sendReport(report), expiresAt: c.now + reportTimeout, commit: k}
+	j.report = pendingReport{number: c.sendReport(report), expiresAt: c.now + reportTimeout, commit: pending}
 	c.reporters[j.report.number] = j
 	j.wakeBy(j.report.expiresAt)
 }
@@ -102,7 +102,7 @@ func (c *Cell) reportCommit(j *job) {
 func (c *Cell) reportFailedCell(j *job, name string) {
 	if j.commit != nil && j.commit.isPartOfMove() {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_MoveFailure{MoveFailure: &ledgerpb.MoveFailureReport{
-			Instance: j.identify(), MoveAttempt: j.move.attempt, FailedCell: name,
+			Instance: j.getInstance(), MoveAttempt: j.move.attempt, FailedCell: name,
 		}}})
 	} else if j.retry.failureCount > 0 {
 		c.reportReplicaFailure(j.id, name)
@@ -128,16 +128,16 @@ func (c *Cell) scheduleWorkWake(j *job) {
 	if power := j.getWorkRate(); power > 0 && remainingWork > 0 {
 		j.wakeBy(c.now + (remainingWork+power-1)/power)
 	}
-	isFallingBehind := j.phase == phaseStarting || j.getWorkRate() < j.demand.power
+	isUnderpowered := j.phase == phaseStarting || j.getWorkRate() < j.demand.power
 	if !c.isSynchronized || !c.needsProgressReport(j, remainingWork) {
-		if isFallingBehind && c.isSynchronized {
+		if isUnderpowered && c.isSynchronized {
 			j.wakeBy(c.now + firstProgressDelay*5)
 		}
 		return
 	}
 	if c.isDue(j, c.computeProgressTime(j)) {
 		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Progress{Progress: &ledgerpb.ProgressReport{
-			Instance: j.identify(), WorkDone: j.workDone, Time: c.getLedgerTime(),
+			Instance: j.getInstance(), WorkDone: j.workDone, Time: c.getLedgerTime(),
 		}}})
 		j.progressSentAt, j.progressAt = c.now, c.now+progressInterval
 		j.wakeBy(j.progressAt)

@@ -6,7 +6,7 @@ const sensorReportInterval = 1_000
 
 // sensorStatus makes the cell's record show whether the cell has lost its sensor.
 type sensorStatus struct {
-	// isKnown is unset at the start of a process, when the record may know better.
+	// isKnown is unset at the start of a process, when only the record has the status.
 	isKnown, isLost  bool
 	isRecordedAsLost bool
 	reportAt         int64

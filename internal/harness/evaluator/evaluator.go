@@ -1,23 +1,25 @@
-// Package evaluator runs the production planner and ledger over a scenario in
+// Package evaluator runs the production planner, ledger and agent core over a scenario in
 // virtual time, and reports goodput beside its upper bound and a greedy baseline.
 //
-// Agents are modelled: they follow profiles, enforce the true limits, report
-// progress and exits, and complete moves at the backplane's rate. Messages have
-// random delays. The model has no faults, no periodic checkpoints and no thermal inertia.
+// Each cell runs the production agent core, with a model of its hardware. Messages have
+// random delays. The model has no faults and no thermal inertia.
 package evaluator
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/tidwall/btree"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/harness/eventqueue"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
 
 // Times, in milliseconds.
@@ -81,19 +83,19 @@ func visitEvents(path string, visit func(scenario.Event) error) error {
 
 // run is one discrete-event simulation of a shard's leader and its cells.
 type run struct {
-	fleet   scenario.Fleet
-	model   *scenario.LimitModel
-	state   *ledger.State
-	planner *planner.Planner
-	now     int64
-	delays  delayModel
+	fleet        scenario.Fleet
+	model        *scenario.LimitModel
+	state        *ledger.State
+	planner      *planner.Planner
+	now, endTime int64
+	delays       delayModel
 
 	// tickCount counts the ticks at the time lastTickAt.
 	lastTickAt int64
 	tickCount  int
 
-	timers     *btree.BTreeG[timer]
-	timerCount int
+	events *eventqueue.Queue[int64]
+	flags  *schedule.FlagTracker
 
 	cells       []*cell
 	cellsByName map[string]*cell
@@ -101,12 +103,6 @@ type run struct {
 	backplaneFreeAt []int64
 	seenKeys        map[scenario.TaskKey]bool
 	statistics      *statistics
-}
-
-type timer struct {
-	time  int64
-	order int
-	fire  func()
 }
 
 func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
@@ -117,9 +113,7 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	state := ledger.NewState()
 	r := &run{
 		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime, delays: newDelayModel(delay),
-		timers: btree.NewBTreeGOptions(func(a, b timer) bool {
-			return a.time < b.time || a.time == b.time && a.order < b.order
-		}, btree.Options{NoLocks: true}),
+		endTime: toLedgerTime(outline.EndTime), events: eventqueue.New[int64](), flags: schedule.NewFlagTracker(),
 		cellsByName: map[string]*cell{}, backplaneFreeAt: make([]int64, outline.Fleet.Platforms),
 		seenKeys: map[scenario.TaskKey]bool{}, statistics: newStatistics(),
 	}
@@ -153,36 +147,31 @@ func toLedgerTime(elapsed time.Duration) int64 {
 	return startTime + (elapsed + time.Millisecond - 1).Milliseconds()
 }
 
-func (r *run) schedule(time int64, fire func()) {
-	r.timerCount++
-	r.timers.Set(timer{time, r.timerCount, fire})
-}
-
 func (r *run) repeat(interval int64, fire func()) {
-	r.schedule(r.now+interval, func() {
+	r.events.Push(r.now+interval, func() {
 		fire()
 		r.repeat(interval, fire)
 	})
 }
 
-// advanceTo fires the timers and the planner's ticks up to end.
+// advanceTo runs the events and the planner's ticks up to end.
 func (r *run) advanceTo(end int64) error {
 	for {
-		next, _ := r.timers.Min()
-		wakeTime := r.planner.NextWakeTime()
-		if min(next.time, wakeTime) > end {
-			r.now = end
-			return errors.Join(r.planner.TakeErrors()...)
-		}
-		if r.now = max(r.now, min(next.time, wakeTime)); next.time <= r.now {
-			r.timers.PopMin()
-			next.fire()
+		wakeTime := max(r.now, r.planner.NextWakeTime())
+		if event, isDue := r.events.PopDue(min(wakeTime, end)); isDue {
+			r.now = max(r.now, event.At)
+			event.Action()
 			continue
+		}
+		r.now = min(wakeTime, end)
+		if wakeTime > end {
+			return errors.Join(r.planner.TakeErrors()...)
 		}
 		if r.now != r.lastTickAt {
 			r.lastTickAt, r.tickCount = r.now, 0
 		}
-		if r.tickCount++; r.tickCount > maxTicksPerInstant+r.state.TaskCount()/10 {
+		r.tickCount++
+		if r.tickCount > maxTicksPerInstant+r.state.TaskCount()/10 {
 			return fmt.Errorf("planner still has work after %d ticks at one instant", r.tickCount)
 		}
 		r.callPlanner(func() { r.planner.Tick(r.now) })
@@ -200,20 +189,38 @@ func (r *run) callPlanner(call func()) {
 	r.statistics.plannerTime += time.Since(began)
 	for _, change := range r.planner.TakeChanges() {
 		for index, task := range change.Transaction.Tasks {
-			old := change.Tasks[index].Old
-			r.statistics.observeTask(r.now, old, task)
-			if ledger.IsStarted(old) || ledger.IsStarted(task) {
-				r.scheduleDelivery(old, task)
-			}
+			r.statistics.observeTask(r.now, change.Tasks[index].Old, task)
 		}
+		r.deliverChange(change)
 	}
+}
+
+// deliverChange sends an update to each cell whose schedule the change affects.
+func (r *run) deliverChange(change *ledger.Change) {
+	var updates []*agentpb.ScheduleUpdate
+	getUpdate := func(cellName string) *agentpb.ScheduleUpdate {
+		if index := slices.IndexFunc(updates, func(update *agentpb.ScheduleUpdate) bool { return update.Cell == cellName }); index >= 0 {
+			return updates[index]
+		}
+		update := &agentpb.ScheduleUpdate{Cell: cellName, Sequence: change.Transaction.Sequence}
+		updates = append(updates, update)
+		r.cellsByName[cellName].deliverUpdate(update)
+		return update
+	}
+	schedule.AddChange(change, getUpdate)
+	r.flags.Observe(change, func(platform string) {
+		first, end, _ := r.fleet.ParseTarget(platform) // Every platform is one of the fleet's.
+		for _, cell := range r.cells[first:end] {
+			getUpdate(cell.name).Flags = r.flags.MakeFlags(platform)
+		}
+	})
 }
 
 // sampleBudget adds the present use of each cell's budget to the statistics.
 func (r *run) sampleBudget() {
 	isWorkWaiting := r.statistics.waitingCount > 0
 	for _, cell := range r.cells {
-		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.draw, isWorkWaiting)
+		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.getLoad(), isWorkWaiting)
 	}
 }
 

@@ -82,7 +82,8 @@ func (g *greedy) addTask(submit *scenario.Submit) {
 	if len(task.cellRanges) == 0 {
 		task.cellRanges = [][2]int{{0, g.fleet.CountCells()}}
 	}
-	g.byKey[submit.TaskKey], g.active = task, append(g.active, task)
+	g.byKey[submit.TaskKey] = task
+	g.active = append(g.active, task)
 }
 
 func (g *greedy) runRound() {
@@ -100,7 +101,8 @@ func (g *greedy) runRound() {
 		if task.isHeld {
 			continue
 		}
-		if task.remainingWork -= g.grantPower(task) * g.roundTime; task.remainingWork <= 0 {
+		task.remainingWork -= g.grantPower(task) * g.roundTime
+		if task.remainingWork <= 0 {
 			g.wattSeconds += toWattSeconds(task.spec.Power * task.spec.Duration)
 		}
 	}
@@ -116,13 +118,22 @@ func (g *greedy) grantPower(task *greedyTask) int64 {
 	for _, least := range []timeline.Load{full, demand.ScaleLoad(min(full.Power, spec.MinPower))} {
 		for _, cells := range task.cellRanges {
 			if index, found := g.free.findFirst(least, cells[0], cells[1]); found {
-				granted := reduceGrant(&ledgerpb.Spec{}, full, g.free.get(index))
+				granted := reduceLoad(full, g.free.get(index))
 				g.free.set(index, g.free.get(index).Minus(granted))
 				return granted.Power
 			}
 		}
 	}
 	return 0
+}
+
+// reduceLoad returns the most of load that fits in free.
+func reduceLoad(load, free timeline.Load) timeline.Load {
+	power := min(load.Power, free.Power)
+	if load.Heat > free.Heat {
+		power = min(power, timeline.MulDiv(load.Power, free.Heat, load.Heat))
+	}
+	return timeline.Load{Power: power, Heat: timeline.MulDiv(load.Heat, power, load.Power)}
 }
 
 // freeTree is a segment tree of the cells' free loads. Each inner node holds the

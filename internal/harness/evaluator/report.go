@@ -73,8 +73,9 @@ type mean struct{ sum, weight float64 }
 
 func (m *mean) add(value, weight float64) { m.sum, m.weight = m.sum+value*weight, m.weight+weight }
 
-func (m *mean) addOutcome(hasHeld bool, weight float64) {
-	if m.weight += weight; hasHeld {
+func (m *mean) addOutcome(isSuccess bool, weight float64) {
+	m.weight += weight
+	if isSuccess {
 		m.sum += weight
 	}
 }
@@ -91,11 +92,11 @@ func (m *mean) getValue() float64 { return m.sum / cmp.Or(m.weight, 1) }
 // groupMeans holds the finished share of each group of tasks.
 type groupMeans map[string]*mean
 
-func (g groupMeans) addOutcome(group string, hasHeld bool, weight float64) {
+func (g groupMeans) addOutcome(group string, isSuccess bool, weight float64) {
 	if g[group] == nil {
 		g[group] = &mean{}
 	}
-	g[group].addOutcome(hasHeld, weight)
+	g[group].addOutcome(isSuccess, weight)
 }
 
 func (g groupMeans) getShares() map[string]float64 {
@@ -142,7 +143,8 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 	s.waitingCount += countWaiting(task) - countWaiting(old)
 	if old == nil {
 		s.TaskCount++
-		if s.FirstOutcomes[decision.Outcome.String()]++; isDeferred {
+		s.FirstOutcomes[decision.Outcome.String()]++
+		if isDeferred {
 			s.reservedDeferrals.addOutcome(decision.WindowReserved, 1)
 		}
 	} else if !ledger.IsAccepting(old.Decision.Outcome) && now > task.Spec.Deadline {
@@ -181,7 +183,8 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 		s.GoodputWattSeconds += wattSeconds
 	}
 	if task.StartedAt != 0 && (ledger.IsFinished(task) || spec.Deadline <= now) {
-		if s.accepted.addOutcome(isInTime, 1); spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
+		s.accepted.addOutcome(isInTime, 1)
+		if spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 			s.critical.addOutcome(isInTime, 1)
 		}
 	}

@@ -1,9 +1,11 @@
 package evaluator
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -13,12 +15,15 @@ const cellStorageBytes = 1 << 50
 // addCell registers the cell with the given index, and starts its telemetry.
 func (r *run) addCell(index int) {
 	platformIndex := index / r.fleet.CellsPerPlatform
-	added := &cell{index: index, platformIndex: platformIndex, name: r.fleet.FormatCellName(index), wakeAt: planner.Never}
-	r.cells, r.cellsByName[added.name] = append(r.cells, added), added
+	added := &cell{run: r, index: index, platformIndex: platformIndex, name: r.fleet.FormatCellName(index), savedWork: map[uint64]int64{}}
+	added.core = core.NewCell(core.Config{Name: added.name}, added)
+	r.cells = append(r.cells, added)
+	r.cellsByName[added.name] = added
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
 		Cell: added.name, Platform: scenario.FormatPlatformName(platformIndex),
 		Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: cellStorageBytes},
 	}}})
+	added.deliverUpdate(schedule.MakeFullUpdate(r.state.Cell(added.name), r.state.Sequence()))
 	r.publishRepeatedly(added)
 }
 
@@ -26,7 +31,7 @@ func (r *run) addCell(index int) {
 func (r *run) publishRepeatedly(cell *cell) {
 	r.publish(cell)
 	if next := toLedgerTime(r.model.GetNextPublicationTime(cell.index, r.getElapsed())); next != planner.Never {
-		r.schedule(next, func() { r.publishRepeatedly(cell) })
+		r.events.Push(next, func() { r.publishRepeatedly(cell) })
 	}
 }
 

@@ -4,11 +4,12 @@
 package world
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/harness/eventqueue"
 )
 
 // maxPendingEvents turns a message storm into a violation before it exhausts memory.
@@ -19,36 +20,15 @@ type World struct {
 	Random *rand.Rand
 
 	now         time.Duration
-	events      eventQueue
-	eventCount  uint64
+	events      *eventqueue.Queue[time.Duration]
 	fingerprint uint64
 	trace       io.Writer
 	err         error
 }
 
-type event struct {
-	at       time.Duration
-	sequence uint64
-	action   func()
-}
-
-type eventQueue []*event
-
-func (q eventQueue) Len() int { return len(q) }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].sequence < q[j].sequence
-}
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(*event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 // New returns a world at time zero. If trace is not nil, it receives the log.
 func New(seed uint64, trace io.Writer) *World {
-	return &World{Random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), trace: trace}
+	return &World{Random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), events: eventqueue.New[time.Duration](), trace: trace}
 }
 
 // Now returns the true time since the start.
@@ -56,10 +36,10 @@ func (w *World) Now() time.Duration { return w.now }
 
 // Schedule runs action after delay. Actions due at the same time keep their order.
 func (w *World) Schedule(delay time.Duration, action func()) {
-	if w.eventCount++; len(w.events) > maxPendingEvents {
+	if w.events.Len() > maxPendingEvents {
 		w.Failf("more than %d events are pending: messages are multiplying", maxPendingEvents)
 	}
-	heap.Push(&w.events, &event{at: w.now + max(delay, 0), sequence: w.eventCount, action: action})
+	w.events.Push(w.now+max(delay, 0), action)
 }
 
 // RunUntil runs events until deadline, the first failure, or until isDone, which may
@@ -67,13 +47,17 @@ func (w *World) Schedule(delay time.Duration, action func()) {
 func (w *World) RunUntil(deadline time.Duration, isDone func() bool) bool {
 	const checkInterval = 50 * time.Millisecond
 	nextCheckAt := w.now
-	for w.err == nil && len(w.events) > 0 && w.events[0].at <= deadline {
-		next := heap.Pop(&w.events).(*event)
-		w.now = next.at
-		w.Mix(uint64(next.at) ^ next.sequence)
-		next.action()
+	for w.err == nil {
+		next, isDue := w.events.PopDue(deadline)
+		if !isDue {
+			break
+		}
+		w.now = next.At
+		w.Mix(uint64(next.At) ^ next.Sequence)
+		next.Action()
 		if isDone != nil && w.now >= nextCheckAt {
-			if nextCheckAt = w.now + checkInterval; isDone() {
+			nextCheckAt = w.now + checkInterval
+			if isDone() {
 				return true
 			}
 		}
