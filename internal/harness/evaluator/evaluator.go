@@ -52,7 +52,8 @@ func Evaluate(path string, delay time.Duration) (*Report, error) {
 	)
 	group.Go(func() error { return visitEvents(path, run.playEvent) })
 	group.Go(func() (err error) {
-		if bound, err = scenario.ComputeBound(path); err == nil {
+		bound, err = scenario.ComputeBound(path)
+		if err == nil {
 			greedyWattSeconds, err = runGreedy(path, outline)
 		}
 		return err

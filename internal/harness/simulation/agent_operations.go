@@ -152,10 +152,13 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 
 func (a *agent) captureJob(operation *core.Operation) (result core.Result) {
 	job := a.jobs[operation.ID]
-	if job.advanceRewriting(a.fleet.Now()); job.hasRun || job.share > 0 {
+	job.advanceRewriting(a.fleet.Now())
+	if job.hasRun || job.share > 0 {
 		output := &umbrav1.Output{Name: job.lastDigest, Digest: fmt.Sprintf("%016x", a.fleet.Random.Uint64())}
 		a.cell.shard.stagedOutputs[output.Digest] = output
-		job.lastDigest, job.hasRun, result.Outputs = output.Digest, false, []*umbrav1.Output{output}
+		job.lastDigest = output.Digest
+		job.hasRun = false
+		result.Outputs = []*umbrav1.Output{output}
 	}
 	if a.cell.disk.isFull {
 		result.Status = core.StatusFailed

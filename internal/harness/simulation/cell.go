@@ -218,7 +218,8 @@ func (c *cell) injectCut(time.Duration) func() {
 func (c *cell) injectOscillation(time.Duration) func() {
 	w, oscillator := c.fleet, c.fleet.StartProcess(func() {})
 	oscillator.Repeat(w.DrawDuration(100*time.Millisecond, time.Second), func() {
-		if c.setLimit(world.DrawOne[int64](w.World, 100, 100, 65, 40)); w.DrawPercent(10) {
+		c.setLimit(world.DrawOne[int64](w.World, 100, 100, 65, 40))
+		if w.DrawPercent(10) {
 			w.transferLeadership(0)
 		}
 	})

@@ -177,7 +177,8 @@ func (c *cluster) starveServers(duration time.Duration) func() {
 			if delay < 0 {
 				return
 			}
-			if s.diskStalledUntil = max(s.diskStalledUntil, c.Now()+delay); c.DrawPercent(70) {
+			s.diskStalledUntil = max(s.diskStalledUntil, c.Now()+delay)
+			if c.DrawPercent(70) {
 				s.process.Pause(delay)
 			}
 			c.Schedule(delay+c.DrawDuration(time.Millisecond, maxDelay/4), delayServer)

@@ -22,8 +22,8 @@ type job struct {
 	hasRun      bool
 	hasExited   bool
 	isSignalled bool
-	// An exec job waits while it has a ticket. requestedDigest is its last output before the request.
-	ticket          uint64
+	// An exec job waits while it has a requestID. requestedDigest is its last output before the request.
+	requestID       uint64
 	requestedDigest string
 }
 
@@ -46,7 +46,7 @@ func (a *agent) runPrograms() {
 	w := a.fleet
 	for _, job := range listByKey(a.jobs) {
 		task := job.task
-		if task.Spec.Exec == nil || job.share == 0 || job.hasExited || job.ticket != 0 {
+		if task.Spec.Exec == nil || job.share == 0 || job.hasExited || job.requestID != 0 {
 			continue
 		}
 		job.runTime += time.Duration(job.share * float64(programInterval))
@@ -59,7 +59,7 @@ func (a *agent) runPrograms() {
 			job.hasExited = true
 			a.core.NotifyExit(a.getTime(), task.Id, task.Epoch, driver.Exit{})
 		case w.DrawPercent(5) || job.isSignalled && w.DrawPercent(30):
-			job.ticket, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
+			job.requestID, job.requestedDigest = a.core.RequestCheckpoint(task.Id, task.Epoch), job.lastDigest
 		}
 	}
 }
@@ -83,12 +83,12 @@ func (a *agent) SendStopSignal(taskID uint64) {
 }
 
 // AcknowledgeRequests implements core.Effects.
-func (a *agent) AcknowledgeRequests(taskID, ticket uint64) {
+func (a *agent) AcknowledgeRequests(taskID, requestID uint64) {
 	job := a.jobs[taskID]
-	if job.ticket == 0 || ticket < job.ticket {
+	if job.requestID == 0 || requestID < job.requestID {
 		return
 	}
-	job.ticket = 0
+	job.requestID = 0
 	a.fleet.counters["checkpoint requests answered"]++
 	if job.requestedDigest != "" && !a.cell.shard.committedDigests[job.requestedDigest] {
 		a.fleet.Failf("P3: task %d was told that its checkpoint is acknowledged, but output %s is not committed", taskID, job.requestedDigest)

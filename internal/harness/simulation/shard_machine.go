@@ -46,7 +46,8 @@ func (w *fleetWorkload) openMachine(r *replica) stateMachine {
 	m := &shardMachine{replica: r, fleet: w, store: &shardStore{replica: r}}
 	m.store.adoptImage(r.server.storage.images[r.group.id])
 	var err error
-	if m.core, err = shard.NewCore(m.store, newTimelessLogger(violationWriter{m}, slog.LevelError)); err != nil {
+	m.core, err = shard.NewCore(m.store, newTimelessLogger(violationWriter{m}, slog.LevelError))
+	if err != nil {
 		panic(err)
 	}
 	m.core.SetLog(r)

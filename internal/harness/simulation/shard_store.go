@@ -26,7 +26,9 @@ type shardStore struct {
 
 func (s *shardStore) adoptImage(stored image) {
 	s.transactions, _ = stored.state.([]*ledgerpb.Transaction)
-	s.position, s.written, s.durableIndex = stored.position, s.transactions, stored.position.Index
+	s.position = stored.position
+	s.written = s.transactions
+	s.durableIndex = stored.position.Index
 }
 
 func (s *shardStore) takeImage() image { return image{s.position, slices.Clip(s.transactions)} }

@@ -63,7 +63,8 @@ func (c *cell) startDuplicateAgent(diskID uint64) (stop func()) {
 	record := &ledgerpb.Agent{Address: c.name + "-duplicate", DiskId: diskID, BootId: w.Random.Uint64(), StorageBytes: 1 << 40, MemoryBytes: 1 << 40}
 	process.Repeat(agentpb.HeartbeatInterval, func() {
 		leader := w.findLeader(c.shard.id)
-		if closeStream(); leader == nil {
+		closeStream()
+		if leader == nil {
 			return
 		}
 		var send func(*agentpb.SessionRequest)

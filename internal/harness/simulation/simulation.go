@@ -63,18 +63,26 @@ func Run(kind Workload, seed uint64, trace io.Writer) (result Result) {
 		if cause := recover(); cause != nil {
 			w.Failf("panic: %v\n%s", cause, debug.Stack())
 		}
-		result.Err, result.Fingerprint, result.Duration = w.Err(), w.Fingerprint(), w.Now()
+		result.Err = w.Err()
+		result.Fingerprint = w.Fingerprint()
+		result.Duration = w.Now()
 	}()
 
 	cluster := newCluster(w, result.Counters, world.DrawOne(w, 3, 5))
 	var faultDuration, recoveryTimeout time.Duration
 	switch kind {
 	case WorkloadLog:
-		cluster.workload, faultDuration, recoveryTimeout = newLogWorkload(cluster), 12*time.Second, 30*time.Second
+		cluster.workload = newLogWorkload(cluster)
+		faultDuration = 12 * time.Second
+		recoveryTimeout = 30 * time.Second
 	case WorkloadRecovery:
-		cluster.workload, faultDuration, recoveryTimeout = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}, 14*time.Second, 60*time.Second
+		cluster.workload = &recoveryWorkload{logWorkload: &logWorkload{cluster: cluster}}
+		faultDuration = 14 * time.Second
+		recoveryTimeout = 60 * time.Second
 	case WorkloadFleet:
-		cluster.workload, faultDuration, recoveryTimeout = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3)), fleetFaultDuration, 90*time.Second
+		cluster.workload = newFleetWorkload(cluster, world.DrawOne(w, 1, 1, 1, 2, 3))
+		faultDuration = fleetFaultDuration
+		recoveryTimeout = 90 * time.Second
 	default:
 		panic(fmt.Sprintf("unknown workload %q", kind))
 	}

@@ -31,7 +31,8 @@ func (w *watcher) poll() {
 		// The replica lags behind the cursor. It says that the cursor has expired if a read ends before it.
 		var sequence uint64
 		m.core.Read(func(state *ledger.State, _ int64) { sequence = state.Sequence() }, func(err error) {
-			if fleet.counters["watches on lagging replicas"]++; err == nil && sequence < after {
+			fleet.counters["watches on lagging replicas"]++
+			if err == nil && sequence < after {
 				fleet.Failf("P1: %s would expire the valid cursor %d, having read sequence %d", m.name, after, sequence)
 			}
 		})

@@ -154,7 +154,8 @@ func (d *Disk) findInode(name string) (*inode, error) {
 		if part == "" || part == "." {
 			continue
 		}
-		if node = node.children[part]; node == nil {
+		node = node.children[part]
+		if node == nil {
 			return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrNotExist}
 		}
 	}
@@ -164,10 +165,12 @@ func (d *Disk) findInode(name string) (*inode, error) {
 // setEntry points name at node, or removes it if node is nil.
 func (d *Disk) setEntry(name string, node *inode) error {
 	parent, err := d.findInode(path.Dir(name))
-	if err = errors.Join(err, d.beginChange()); err != nil {
+	err = errors.Join(err, d.beginChange())
+	if err != nil {
 		return err
 	}
-	if parent.children[path.Base(name)] = node; node == nil {
+	parent.children[path.Base(name)] = node
+	if node == nil {
 		delete(parent.children, path.Base(name))
 	}
 	return nil

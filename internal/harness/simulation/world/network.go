@@ -30,7 +30,8 @@ func NewNetwork(world *World, latency time.Duration) *Network {
 func (n *Network) Block(from, to string) (unblock func()) {
 	n.blocks[[2]string{from, to}]++
 	return func() {
-		if n.blocks[[2]string{from, to}]--; n.blocks[[2]string{from, to}] == 0 {
+		n.blocks[[2]string{from, to}]--
+		if n.blocks[[2]string{from, to}] == 0 {
 			delete(n.blocks, [2]string{from, to})
 		}
 	}
@@ -81,7 +82,8 @@ func (n *Network) Connect(client, server string) (upstream, downstream *Stream) 
 func (s *Stream) Send(deliver func()) {
 	const retransmissionTimeout = 200 * time.Millisecond
 	network, world := s.network, s.network.world
-	if *s.isBroken = *s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from); *s.isBroken {
+	*s.isBroken = *s.isBroken || network.IsBlocked(s.from, s.to) || network.IsBlocked(s.to, s.from)
+	if *s.isBroken {
 		return
 	}
 	delay := network.drawDelay()

@@ -43,7 +43,8 @@ func (p *Process) runBacklog() {
 }
 
 func (p *Process) execute(action func()) {
-	if action(); p.IsAlive() {
+	action()
+	if p.IsAlive() {
 		p.afterAction()
 	}
 }
