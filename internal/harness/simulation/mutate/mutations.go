@@ -25,7 +25,7 @@ func listMutations() []mutation {
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},
 		{name: "verification-before-transfer", edits: []edit{
-			{"agent/core/commit.go", "case ledger.HasData(k.content) && k.replicas == nil:", "case ledger.HasData(k.content) && k.replicas == nil && k.purpose != PurposeHandoff:"},
+			{"agent/core/commit.go", "case ledger.HasData(pending.content) && pending.replicas == nil:", "case ledger.HasData(pending.content) && pending.replicas == nil && pending.purpose != PurposeHandoff:"},
 			{"planner/replication/checkpoints.go", "m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,", "len(receipts) == 0 || m.state.IsCurrent(replica) && slices.ContainsFunc(receipts,"},
 		}},
 		{name: "fsync", edits: []edit{
