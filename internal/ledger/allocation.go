@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -18,11 +17,5 @@ func (s *State) NewTransaction() *ledgerpb.Transaction {
 	return &block.transaction
 }
 
-// AllocateTaskBlock returns storage that contains a task's record. It takes it from
-// blocks, unless state would keep the record after Compact, and with it all its neighbors.
-func AllocateTaskBlock[B any](state *State, blocks *arena.Arena[B]) *B {
-	if state.tasks.fitsInCache() {
-		return new(B)
-	}
-	return blocks.New()
-}
+// KeepsTasksDecoded reports whether a task's record outlives Compact. Such a record must not be in an arena, whose whole block it would keep.
+func (s *State) KeepsTasksDecoded() bool { return s.tasks.fitsInCache() }

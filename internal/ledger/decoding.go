@@ -66,7 +66,7 @@ func (s *State) DecodeTransaction(encoded []byte, liveTasks []EncodedTask) (*led
 	transaction := s.NewTransaction()
 	encodedTasks, err := DecodeExcept(transaction, encoded, TransactionTasksField, make([][]byte, 0, 1))
 	for _, encodedTask := range encodedTasks {
-		task, err := AllocateTaskBlock(s, &s.tasks.parts).decodeTask(encodedTask)
+		task, err := s.tasks.parts.Allocate(s.KeepsTasksDecoded()).decodeTask(encodedTask)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -37,13 +37,13 @@ func (k *PrefetchKeys) AddTask(task *ledgerpb.Task) {
 }
 
 // PrefetchTasks decodes the live tasks among ids, which are about to be replaced, and adds them to keys. Each loop follows one level of pointers.
-func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.Sink) {
+func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) {
 	s.tasks.evictUnreplaced()
 	hashes := make([]uint64, 0, PrefetchCount)
 	for _, id := range ids {
 		hashes = append(hashes, hashindex.HashNumber(id))
 	}
-	sink = s.tasks.byID.Prefetch(hashes)
+	s.tasks.byID.Prefetch(hashes)
 	entries := make([]*taskEntry, 0, PrefetchCount)
 	for _, hash := range hashes {
 		if entry := s.tasks.byID.Find(hash, nil); entry != nil {
@@ -52,34 +52,37 @@ func (s *State) PrefetchTasks(ids []uint64, keys *PrefetchKeys) (sink prefetch.S
 	}
 	for _, entry := range entries {
 		if entry.decoded != nil {
-			sink += prefetch.Struct(entry.decoded)
+			prefetch.Struct(entry.decoded)
 		} else {
-			sink += prefetch.String(entry.encoded)
+			prefetch.String(entry.encoded)
 		}
 	}
 	for _, entry := range entries {
 		if task := entry.decoded; task != nil {
-			sink += prefetch.Struct(task.Spec) + prefetch.Struct(task.Decision) + prefetch.Slice(task.Reservation) + prefetch.String(task.RequestId)
+			prefetch.Struct(task.Spec)
+			prefetch.Struct(task.Decision)
+			prefetch.Slice(task.Reservation)
+			prefetch.String(task.RequestId)
 		}
 	}
 	for _, entry := range entries {
 		if entry.decoded == nil {
-			s.tasks.cacheEntry(entry, AllocateTaskBlock(s, &s.tasks.parts))
+			s.tasks.cacheEntry(entry, s.tasks.parts.Allocate(s.KeepsTasksDecoded()))
 			s.tasks.prefetchedIDs = append(s.tasks.prefetchedIDs, entry.decoded.Id)
 		}
 		keys.AddTask(entry.decoded)
 	}
-	return sink
 }
 
 // PrefetchIndexes loads into the processor's caches the index entries and the cells under keys.
-func (s *State) PrefetchIndexes(keys *PrefetchKeys) prefetch.Sink {
-	cells, sink := s.cells.Prefetch(keys.Cells, make([]*Cell, 0, PrefetchCount))
-	sink += s.tasks.byID.Prefetch(keys.IDs) + s.tasks.byRequest.Prefetch(keys.Requests) + prefetch.Structs(cells)
+func (s *State) PrefetchIndexes(keys *PrefetchKeys) {
+	cells := s.cells.Prefetch(keys.Cells, make([]*Cell, 0, PrefetchCount))
+	s.tasks.byID.Prefetch(keys.IDs)
+	s.tasks.byRequest.Prefetch(keys.Requests)
+	prefetch.Structs(cells)
 	for _, cell := range cells {
-		sink += cell.Timeline.Prefetch(prefetchedSteps)
+		cell.Timeline.Prefetch(prefetchedSteps)
 	}
-	return sink
 }
 
 func (s *State) prefetchCompaction(tasks []EncodedTask) {
@@ -87,5 +90,5 @@ func (s *State) prefetchCompaction(tasks []EncodedTask) {
 	for _, task := range tasks {
 		hashes = append(hashes, hashindex.HashNumber(task.id))
 	}
-	s.prefetchSink = s.tasks.byID.Prefetch(hashes)
+	s.tasks.byID.Prefetch(hashes)
 }

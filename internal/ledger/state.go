@@ -19,7 +19,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -42,7 +41,6 @@ type State struct {
 
 	changes      arena.Arena[Change]
 	transactions arena.Arena[transactionBlock]
-	prefetchSink prefetch.Sink
 
 	// durableCellCounts counts, by platform, the cells for which IsDurable holds.
 	durableCellCounts map[string]int

@@ -19,7 +19,7 @@ const maxSuggestionHorizon = 30 * 24 * 3_600_000
 
 // newTask returns the first record of a request, and a result that holds it.
 func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb.Task, *ledgerpb.Result) {
-	block := ledger.AllocateTaskBlock(p.state, &p.submissions)
+	block := p.submissions.Allocate(p.state.KeepsTasksDecoded())
 	task := &block.task
 	task.Id = p.state.Sequence() + 1
 	task.Tenant = command.Tenant

@@ -84,7 +84,8 @@ func (s *scratch) keepPlan() { s.planIndex = 1 - s.planIndex }
 
 func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*ledgerpb.Task]) *cellPlan {
 	tasks := slices.AppendSeq(p.scratch.tasks[:0], cellTasks)
-	p.scratch.tasks, p.scratch.prefetchSink = tasks, prefetchRecords(tasks)
+	p.scratch.tasks = tasks
+	prefetchRecords(tasks)
 	plan := &p.scratch.plans[p.scratch.planIndex]
 	*plan = cellPlan{planner: p, now: now, cell: cell, budget: plan.budget, candidates: plan.candidates[:0], suspendedTasks: plan.suspendedTasks[:0], grants: plan.grants}
 	plan.budget.CopyFrom(&cell.Timeline, now)
@@ -113,17 +114,18 @@ func (p *Planner) newCellPlanOf(now int64, cell *cellEntry, cellTasks iter.Seq[*
 }
 
 // prefetchRecords loads what a plan reads of tasks. Each loop follows one level of pointers, so its cache misses overlap.
-func prefetchRecords(tasks []*ledgerpb.Task) (sink prefetch.Sink) {
+func prefetchRecords(tasks []*ledgerpb.Task) {
 	for _, task := range tasks {
-		sink += prefetch.Struct(task)
+		prefetch.Struct(task)
 	}
 	for _, task := range tasks {
-		sink += prefetch.Struct(task.Spec) + prefetch.Slice(task.Reservation) + prefetch.Sink(task.Decision.Version)
+		prefetch.Struct(task.Spec)
+		prefetch.Slice(task.Reservation)
+		prefetch.Struct(&task.Decision.Version)
 	}
 	for _, task := range tasks {
-		sink += prefetch.Sink(lifecycle.GetReservationEnd(task))
+		prefetch.Structs(task.Reservation[max(0, len(task.Reservation)-1):])
 	}
-	return sink
 }
 
 // shedToLimits changes the plan to fit limits.

@@ -50,8 +50,7 @@ type fleet struct {
 	liveBySize     [sizeClassCount]int
 	placementBatch placementBatch
 	// sampleCount numbers the calls of sampleCells.
-	sampleCount  uint64
-	prefetchSink prefetch.Sink
+	sampleCount uint64
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -242,18 +241,18 @@ func (f *fleet) prefetchCells(cells []*cellEntry, index, stepCount int) {
 	if index%ledger.PrefetchCount != 0 || len(cells) == index+1 {
 		return
 	}
-	var sink prefetch.Sink
 	cells = cells[index:min(index+ledger.PrefetchCount, len(cells))]
 	for _, cell := range cells {
-		sink += prefetch.Struct(cell)
+		prefetch.Struct(cell)
 	}
 	for _, cell := range cells {
-		sink += prefetch.Struct(cell.Cell) + prefetch.Sink(cell.platform.byFreeLoad.level+cell.platform.queues.counts[0])
+		prefetch.Struct(cell.Cell)
+		prefetch.Struct(&cell.platform.byFreeLoad.level)
+		prefetch.Struct(&cell.platform.queues.counts[0])
 	}
 	for _, cell := range cells {
-		sink += cell.Timeline.Prefetch(stepCount)
+		cell.Timeline.Prefetch(stepCount)
 	}
-	f.prefetchSink = sink
 }
 
 // rankCells brings the pools' indexes up to date with the changes observed so far.

@@ -77,7 +77,6 @@ type scratch struct {
 	tasks         []*ledgerpb.Task
 	plans         [2]cellPlan
 	planIndex     int
-	prefetchSink  prefetch.Sink
 }
 
 // New returns a planner for state, and indexes the records that state already has.
@@ -152,17 +151,16 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 }
 
 // PrefetchIndexes loads into the processor's caches the cells and the tenants under keys.
-func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) prefetch.Sink {
-	cells, cellSink := p.fleet.cells.Prefetch(keys.Cells, make([]*cellEntry, 0, ledger.PrefetchCount))
-	tenants, sink := p.tenants.byName.Prefetch(keys.Tenants, make([]*tenant, 0, ledger.PrefetchCount))
+func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) {
+	cells := p.fleet.cells.Prefetch(keys.Cells, make([]*cellEntry, 0, ledger.PrefetchCount))
+	tenants := p.tenants.byName.Prefetch(keys.Tenants, make([]*tenant, 0, ledger.PrefetchCount))
 	for _, cell := range cells {
-		sink += prefetch.Struct(&cell.taskFields)
+		prefetch.Struct(&cell.taskFields)
 	}
-	sink += cellSink + prefetch.Structs(tenants)
+	prefetch.Structs(tenants)
 	for _, cell := range cells {
-		sink += prefetch.Struct(&cell.platform.queues.counts)
+		prefetch.Struct(&cell.platform.queues.counts)
 	}
-	return sink
 }
 
 // BecomeLeader restarts the timers that are not in the ledger. The caller has

@@ -55,7 +55,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	if refusal != nil {
 		return refusal
 	}
-	block := ledger.AllocateTaskBlock(p.state, &p.exits)
+	block := p.exits.Allocate(p.state.KeepsTasksDecoded())
 	task := lifecycle.CopyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now

@@ -89,7 +89,7 @@ func (c *Core) storeEntry(event consensus.Event, changes []*ledger.Change) {
 // skipping it would drop a decision that may have been acknowledged.
 func (c *Core) applyBatch(event consensus.Event) ([]*ledger.Change, error) {
 	batch := &storepb.Batch{}
-	c.prefetchSink += prefetch.Slice(event.Data)
+	prefetch.Slice(event.Data)
 	encodedTransactions, err := ledger.DecodeExcept(batch, event.Data, ledger.BatchTransactionsField, nil)
 	if err != nil {
 		return nil, err

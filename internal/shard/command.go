@@ -46,7 +46,7 @@ func (c *Core) enqueueCall(call *call) {
 		return
 	}
 	call.arrivalTime = c.getTime()
-	c.prefetchSink += prefetch.Slice(call.commands)
+	prefetch.Slice(call.commands)
 	for index := range call.commands {
 		if queued := &call.commands[index]; c.queues[queued.class].push(queued) {
 			call.remaining++

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -107,7 +106,6 @@ type Core struct {
 	firstTickTime int64
 	stats         Stats
 	prefetchKeys  ledger.PrefetchKeys
-	prefetchSink  prefetch.Sink
 }
 
 // NewCore loads the live records from records. Call SetLog before any other method.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
@@ -28,8 +27,7 @@ type finishedTasks struct {
 	// keeps valid the lookups that are on their way to Submit.
 	nextFloor uint64
 	// calls have a lookup that must stay valid while their commands are queued.
-	calls        []*call
-	prefetchSink prefetch.Sink
+	calls []*call
 }
 
 type finishedTask struct{ sequence, hash uint64 }
@@ -123,7 +121,7 @@ func (f *finishedTasks) trim(writtenSequence uint64) {
 		for _, task := range f.order.list()[:min(expiredCount, ledger.PrefetchCount)] {
 			hashes = append(hashes, task.hash)
 		}
-		f.prefetchSink = f.byRequest.Prefetch(hashes)
+		f.byRequest.Prefetch(hashes)
 		for range hashes {
 			f.remove(f.order.pop())
 		}

@@ -12,9 +12,8 @@ import (
 // prefetchCommands loads what the next commands will read; see package prefetch.
 func (c *Core) prefetchCommands(chunk []*queuedCommand) {
 	keys, taskIDs := &c.prefetchKeys, make([]uint64, 0, ledger.PrefetchCount)
-	var sink prefetch.Sink
 	for _, queued := range chunk {
-		sink += prefetch.Struct(&queued.command.Kind)
+		prefetch.Struct(&queued.command.Kind)
 	}
 	for index, queued := range chunk {
 		if queued.hasRequestKey {
@@ -32,32 +31,34 @@ func (c *Core) prefetchCommands(chunk []*queuedCommand) {
 			reports = append(reports, kind.Report)
 		}
 	}
-	c.prefetchSink += sink + prefetchSubmits(submits) + prefetchReports(reports)
+	prefetchSubmits(submits)
+	prefetchReports(reports)
 	c.prefetchIndexes(taskIDs)
 }
 
-func prefetchSubmits(submits []*ledgerpb.SubmitCommand) prefetch.Sink {
-	sink := prefetch.Structs(submits)
+func prefetchSubmits(submits []*ledgerpb.SubmitCommand) {
+	prefetch.Structs(submits)
 	for _, submit := range submits {
-		sink += prefetch.Struct(submit.Spec) + prefetch.String(submit.Tenant) + prefetch.String(submit.RequestId)
+		prefetch.Struct(submit.Spec)
+		prefetch.String(submit.Tenant)
+		prefetch.String(submit.RequestId)
 	}
 	for _, submit := range submits {
 		if platforms := submit.Spec.GetPlatforms(); len(platforms) > 0 {
-			sink += prefetch.String(platforms[0])
+			prefetch.String(platforms[0])
 		}
 	}
-	return sink
 }
 
-func prefetchReports(reports []*ledgerpb.Report) prefetch.Sink {
-	sink := prefetch.Structs(reports)
+func prefetchReports(reports []*ledgerpb.Report) {
+	prefetch.Structs(reports)
 	for _, report := range reports {
-		sink += prefetch.Struct(report.GetExit()) + prefetch.String(report.GetCell())
+		prefetch.Struct(report.GetExit())
+		prefetch.String(report.GetCell())
 	}
 	for _, report := range reports {
-		sink += prefetch.Sink(getInstance(report).GetEpoch())
+		prefetch.Struct(getInstance(report))
 	}
-	return sink
 }
 
 // prefetchTransactions loads what applying the next transactions will read.
@@ -78,9 +79,11 @@ func (c *Core) prefetchTransactions(chunk []*ledgerpb.Transaction) {
 
 // prefetchTasks loads what adding tasks to the ledger will read.
 func (c *Core) prefetchTasks(tasks []*ledgerpb.Task) {
-	c.prefetchSink += prefetch.Structs(tasks)
+	prefetch.Structs(tasks)
 	for _, task := range tasks {
-		c.prefetchSink += prefetch.Struct(task.Spec) + prefetch.Struct(task.Decision) + prefetch.String(task.RequestId)
+		prefetch.Struct(task.Spec)
+		prefetch.Struct(task.Decision)
+		prefetch.String(task.RequestId)
 	}
 	for _, task := range tasks {
 		c.prefetchKeys.AddTask(task)
@@ -91,29 +94,31 @@ func (c *Core) prefetchTasks(tasks []*ledgerpb.Task) {
 // prefetchIndexes loads the entries of the live tasks with taskIDs and of prefetchKeys, which it resets.
 func (c *Core) prefetchIndexes(taskIDs []uint64) {
 	keys := &c.prefetchKeys
-	c.prefetchSink += c.state.PrefetchTasks(taskIDs, keys)
-	c.prefetchSink += c.state.PrefetchIndexes(keys) + c.planner.PrefetchIndexes(keys) + c.finished.byRequest.Prefetch(keys.Requests)
+	c.state.PrefetchTasks(taskIDs, keys)
+	c.state.PrefetchIndexes(keys)
+	c.planner.PrefetchIndexes(keys)
+	c.finished.byRequest.Prefetch(keys.Requests)
 	keys.Reset()
 }
 
 // prefetchChanges loads what publishing the next changes will read.
 func (p *publisher) prefetchChanges(chunk []*ledger.Change) {
-	sink := prefetch.Structs(chunk)
+	prefetch.Structs(chunk)
 	tasks := make([]*ledgerpb.Task, 0, ledger.PrefetchCount)
 	for _, change := range chunk {
 		if len(change.Tasks) > 0 {
 			tasks = append(tasks, cmp.Or(change.Tasks[0].New, change.Tasks[0].Old, change.Transaction.Tasks[0]))
-			sink += prefetch.Sink(change.Transaction.Sequence) + prefetch.Sink(len(change.Transaction.Cells))
+			prefetch.Struct(change.Transaction)
 		}
 	}
-	sink += prefetch.Structs(tasks)
+	prefetch.Structs(tasks)
 	for _, task := range tasks {
-		sink += prefetch.String(task.Cell)
+		prefetch.String(task.Cell)
 	}
 	hashes := make([]uint64, 0, ledger.PrefetchCount)
 	for _, task := range tasks {
 		hashes = append(hashes, hashindex.HashName(task.Cell))
 	}
-	cells, cellSink := p.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
-	p.prefetchSink = sink + cellSink + prefetch.Structs(cells)
+	cells := p.cells.Prefetch(hashes, make([]*attachedCell, 0, ledger.PrefetchCount))
+	prefetch.Structs(cells)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/base/arena"
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 )
@@ -31,11 +30,10 @@ type publisher struct {
 	// sessionCount is the only field that the Core reads.
 	sessionCount atomic.Int64
 
-	unsent       []*Session
-	cells        hashindex.Names[attachedCell]
-	byPlatform   map[string][]*attachedCell
-	updates      arena.Arena[updateBlock]
-	prefetchSink prefetch.Sink
+	unsent     []*Session
+	cells      hashindex.Names[attachedCell]
+	byPlatform map[string][]*attachedCell
+	updates    arena.Arena[updateBlock]
 
 	// Followers keep flags up to date too.
 	flags *schedule.FlagTracker

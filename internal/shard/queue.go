@@ -80,9 +80,8 @@ type commandQueue struct {
 	// arrivals holds the commands while the queue does not rotate.
 	arrivals fifo[*queuedCommand]
 	// byTenant is indexed by queuedCommand.queueKey, and rotation holds the first command of each tenant.
-	byTenant     hashindex.Table[tenantQueue]
-	rotation     fifo[*queuedCommand]
-	prefetchSink prefetch.Sink
+	byTenant hashindex.Table[tenantQueue]
+	rotation fifo[*queuedCommand]
 }
 
 // tenantQueue is a nonempty list of commands, linked by queuedCommand.next.
@@ -144,11 +143,11 @@ func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedComm
 	}
 	// Commands that have waited are in no cache.
 	heads, hashes := q.rotation.list()[:min(cap(chunk), q.rotation.count())], make([]uint64, 0, ledger.PrefetchCount)
-	q.prefetchSink = prefetch.Structs(heads)
+	prefetch.Structs(heads)
 	for _, head := range heads {
 		hashes = append(hashes, head.queueKey)
 	}
-	q.prefetchSink += q.byTenant.Prefetch(hashes)
+	q.byTenant.Prefetch(hashes)
 	for len(chunk) < cap(chunk) && q.length > 0 {
 		chunk = append(chunk, q.pop())
 	}

@@ -30,12 +30,12 @@ func (w *writer) addCommit(commit Commit) {
 
 // prefetchChanges loads what addTask reads, which another core wrote. Each loop follows one level of pointers.
 func (w *writer) prefetchChanges(changes []*ledger.Change) {
-	var sink prefetch.Sink
 	for _, change := range changes {
-		sink += prefetch.Struct(change)
+		prefetch.Struct(change)
 	}
 	for _, change := range changes {
-		sink += prefetch.Struct(change.Transaction) + prefetch.Slice(change.Encoded)
+		prefetch.Struct(change.Transaction)
+		prefetch.Slice(change.Encoded)
 	}
 	tasks := make([]*ledgerpb.Task, 0, 2*ledger.PrefetchCount)
 	for _, change := range changes {
@@ -44,12 +44,13 @@ func (w *writer) prefetchChanges(changes []*ledger.Change) {
 		}
 	}
 	for _, task := range tasks {
-		sink += prefetch.Struct(task)
+		prefetch.Struct(task)
 	}
 	for _, task := range tasks {
-		sink += prefetch.Sink(task.GetDecision().GetVersion()) + prefetch.String(task.GetTenant()) + prefetch.String(task.GetRequestId())
+		prefetch.Struct(task.GetDecision())
+		prefetch.String(task.GetTenant())
+		prefetch.String(task.GetRequestId())
 	}
-	w.prefetchSink = sink
 }
 
 func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64) {

@@ -28,11 +28,10 @@ const (
 // A copy of the struct is a view that keeps its tasks, although they may get rows meanwhile.
 type unflushedTasks struct {
 	// mutex guards the writer's copy and each segment's records and next.
-	mutex        *sync.RWMutex
-	floor        uint64
-	segments     []*unflushedSegment
-	byteCount    int
-	prefetchSink prefetch.Sink
+	mutex     *sync.RWMutex
+	floor     uint64
+	segments  []*unflushedSegment
+	byteCount int
 }
 
 // unflushedSegment holds the tasks that one batch created.
@@ -173,7 +172,7 @@ func (y *unflushedTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail)
 	for _, segment := range y.segments[:y.findSegment(floor+1)] {
 		// A task's last record is anywhere in the later batches.
 		for _, location := range segment.records {
-			y.prefetchSink += prefetch.Slice(y.getRecord(location))
+			prefetch.Slice(y.getRecord(location))
 		}
 		for index, location := range segment.records {
 			record := y.getRecord(location)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -30,7 +29,6 @@ type writer struct {
 	rows                        rowBuffer
 	unflushed                   *unflushedTasks
 	feed, liveTasks, shortTasks tableTail
-	prefetchSink                prefetch.Sink
 
 	progress *storepb.Progress
 	policy   *ledgerpb.Policy

@@ -80,8 +80,8 @@ func (t *Timeline) Clone() Timeline {
 func (t *Timeline) Steps(from int64) []Step { return t.steps[t.findStep(from):] }
 
 // Prefetch loads the first stepCount steps into the processor's caches.
-func (t *Timeline) Prefetch(stepCount int) prefetch.Sink {
-	return prefetch.Slice(t.steps[:min(stepCount, len(t.steps))])
+func (t *Timeline) Prefetch(stepCount int) {
+	prefetch.Slice(t.steps[:min(stepCount, len(t.steps))])
 }
 
 // At returns the step that contains time.

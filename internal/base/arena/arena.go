@@ -19,3 +19,11 @@ func (a *Arena[T]) New() *T {
 	a.unused = a.unused[1:]
 	return object
 }
+
+// Allocate is New, but takes a long-lived object from the runtime's allocator.
+func (a *Arena[T]) Allocate(isLongLived bool) *T {
+	if isLongLived {
+		return new(T)
+	}
+	return a.New()
+}

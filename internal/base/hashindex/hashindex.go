@@ -83,13 +83,12 @@ func (t *Table[V]) Delete(hash uint64, matches func(V) bool) {
 }
 
 // Prefetch loads the first slots that an operation on each of hashes reads.
-func (t *Table[V]) Prefetch(hashes []uint64) (sink prefetch.Sink) {
+func (t *Table[V]) Prefetch(hashes []uint64) {
 	for _, hash := range hashes {
 		if p, tag := t.locate(hash); len(p.slots) > 0 {
-			sink += prefetch.Sink(p.slots[tag&p.getMask()].tag + p.slots[(tag+2)&p.getMask()].tag)
+			prefetch.Slice(p.slots[tag&p.getMask() : min(tag&p.getMask()+3, uint64(len(p.slots)))])
 		}
 	}
-	return sink
 }
 
 // ScanPartition yields the values of one partition, in no particular order.

@@ -59,15 +59,16 @@ func (n *Names[V]) List() []string {
 }
 
 // Prefetch loads the entries under hashes, which are from HashName, and appends their values to found.
-func (n *Names[V]) Prefetch(hashes []uint64, found []*V) ([]*V, prefetch.Sink) {
-	sink, names := n.table.Prefetch(hashes), make([]string, 0, prefetch.ChunkLength)
+func (n *Names[V]) Prefetch(hashes []uint64, found []*V) []*V {
+	n.table.Prefetch(hashes)
+	names := make([]string, 0, prefetch.ChunkLength)
 	for _, hash := range hashes {
 		if entry := n.table.Find(hash, nil); entry != nil {
 			found, names = append(found, entry.value), append(names, entry.name)
 		}
 	}
 	for _, name := range names {
-		sink += prefetch.String(name)
+		prefetch.String(name)
 	}
-	return found, sink
+	return found
 }

@@ -7,55 +7,49 @@ package prefetch
 
 import "unsafe"
 
-// ChunkLength is the number of tasks whose records and cells fit in a core's own cache with room to spare.
+// ChunkLength is the number of tasks whose records and cells fit in a core's own cache easily.
 const ChunkLength = 32
 
 const cacheLineBytes = 64
 
-// Sink accumulates the bytes read, which keeps the compiler from removing the loads.
-type Sink byte
-
 // Struct reads each cache line of *pointer, unless pointer is nil.
-func Struct[T any](pointer *T) Sink {
-	if pointer == nil {
-		return 0
+func Struct[T any](pointer *T) {
+	if pointer != nil {
+		readLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
 	}
-	return readLines(unsafe.Pointer(pointer), unsafe.Sizeof(*pointer))
 }
 
 // Structs is Struct for each of pointers.
-func Structs[T any](pointers []*T) (sink Sink) {
+func Structs[T any](pointers []*T) {
 	for _, pointer := range pointers {
-		sink += Struct(pointer)
+		Struct(pointer)
 	}
-	return sink
 }
 
 // Slice reads each cache line of the elements.
-func Slice[T any](elements []T) Sink {
-	if len(elements) == 0 {
-		return 0
-	}
-	return readLines(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+func Slice[T any](elements []T) {
+	readLines(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
 }
 
 // String reads each cache line of text.
-func String(text string) Sink {
-	return readLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
+func String(text string) {
+	readLines(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text)))
 }
 
 // readLines may read a field that another goroutine writes, such as a message's
 // cached size. The value is never used, so the race detector is told to ignore it.
+// If the function were inlined, the compiler would remove the loads with their unused sum.
 //
+//go:noinline
 //go:norace
 //go:nocheckptr
-func readLines(start unsafe.Pointer, size uintptr) Sink {
+func readLines(start unsafe.Pointer, size uintptr) byte {
 	if size == 0 {
 		return 0
 	}
-	sum := *(*Sink)(unsafe.Add(start, size-1))
+	sum := *(*byte)(unsafe.Add(start, size-1))
 	for offset := uintptr(0); offset < size; offset += cacheLineBytes {
-		sum += *(*Sink)(unsafe.Add(start, offset))
+		sum += *(*byte)(unsafe.Add(start, offset))
 	}
 	return sum
 }

@@ -1,6 +1,9 @@
 package prefetch
 
-import "testing"
+import (
+	"testing"
+	"unsafe"
+)
 
 func TestReadsEachLineAndTheLastByteWithinBounds(t *testing.T) {
 	memory := make([]byte, 4*cacheLineBytes)
@@ -11,10 +14,12 @@ func TestReadsEachLineAndTheLastByteWithinBounds(t *testing.T) {
 	clear(inner)
 	inner[0], inner[cacheLineBytes], inner[2*cacheLineBytes], inner[len(inner)-1] = 1, 2, 4, 8
 
-	if sum := Slice(inner); sum != 15 {
+	if sum := readLines(unsafe.Pointer(&inner[0]), uintptr(len(inner))); sum != 15 {
 		t.Errorf("sum = %d, expected 15", sum)
 	}
-	if sum := Slice[int](nil) + Struct[int](nil) + String("") + Struct(&struct{}{}); sum != 0 {
-		t.Errorf("sum of empty values = %d, expected 0", sum)
-	}
+	// An empty value has no address to read.
+	Slice[int](nil)
+	Struct[int](nil)
+	String("")
+	Struct(&struct{}{})
 }
