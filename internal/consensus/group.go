@@ -271,26 +271,10 @@ func (g *Group) TransferLeadership(ctx context.Context, target string) error {
 	})
 }
 
-func (g *Group) changeMembership(ctx context.Context, change MembershipChange, name string) error {
+// ChangeMembership repeats [Node.ChangeMembership] until the change is in force. It works on the leader only.
+func (g *Group) ChangeMembership(ctx context.Context, change MembershipChange, name string) error {
 	round := g.beginPingRound()
 	return g.pollUntilDone(ctx, func(node *Node) (bool, error) { return node.ChangeMembership(change, name, round) })
-}
-
-// AddLearner adds a non-voting member. Like the other membership changes, it works
-// on the leader only, and succeeds at once if the change is already in force.
-func (g *Group) AddLearner(ctx context.Context, name string) error {
-	return g.changeMembership(ctx, AddLearner, name)
-}
-
-// PromoteLearner waits until a learner has caught up, and makes it a voter.
-func (g *Group) PromoteLearner(ctx context.Context, name string) error {
-	return g.changeMembership(ctx, PromoteLearner, name)
-}
-
-// RemoveMember removes a learner, or a voter other than the leader. It refuses to
-// leave the group without a healthy majority.
-func (g *Group) RemoveMember(ctx context.Context, name string) error {
-	return g.changeMembership(ctx, RemoveMember, name)
 }
 
 // Close stops the replica and keeps its log. The SnapshotStore is not used afterwards.
@@ -305,9 +289,4 @@ func (g *Group) stop() error {
 	g.workers.Wait()
 	defer g.host.removeGroup(g.config.ID)
 	return errors.Join(g.node.Close(), g.directoryLock.Close())
-}
-
-// Delete stops the replica and erases its directory.
-func (g *Group) Delete() error {
-	return errors.Join(g.Close(), g.host.config.FS.RemoveAll(g.config.Directory))
 }

@@ -170,19 +170,19 @@ func TestGroupGrowsTransfersAndShrinks(t *testing.T) {
 	expected := cluster.commitValues("value", 20)
 	for _, name := range []string{"b", "c"} {
 		cluster.startServer(name, GroupConfig{Directory: t.TempDir()}, machineState{})
-		require.NoError(t, cluster.getServer("a").group.AddLearner(ctx, name))
-		require.NoError(t, cluster.getServer("a").group.PromoteLearner(ctx, name))
+		require.NoError(t, cluster.getServer("a").group.ChangeMembership(ctx, AddLearner, name))
+		require.NoError(t, cluster.getServer("a").group.ChangeMembership(ctx, PromoteLearner, name))
 	}
 	first := cluster.getServer("a")
-	if err := first.group.RemoveMember(ctx, "a"); !errors.Is(err, ErrInvalidMember) {
+	if err := first.group.ChangeMembership(ctx, RemoveMember, "a"); !errors.Is(err, ErrInvalidMember) {
 		t.Errorf("RemoveMember(leader) error = %v, expected %v", err, ErrInvalidMember)
 	}
 	require.NoError(t, first.group.CheckRestart("a"))
 	require.NoError(t, first.group.TransferLeadership(ctx, "b"))
 	second, _ := cluster.waitForLeader()
-	require.NoError(t, second.group.RemoveMember(ctx, "a"))
+	require.NoError(t, second.group.ChangeMembership(ctx, RemoveMember, "a"))
 	waitUntil(t, "a knows of its removal", func() bool { return first.group.Status().Removed })
-	require.NoError(t, first.group.Delete())
+	require.NoError(t, errors.Join(first.group.Close(), os.RemoveAll(first.directory)))
 	first.stop()
 
 	cluster.checkValues(append(expected, cluster.commitValues("last", 1)...))
@@ -209,8 +209,8 @@ func TestForcedRecoveryOverrulesFormerMembers(t *testing.T) {
 	cluster.waitForLeader()
 	for _, server := range others {
 		cluster.restartServer(server)
-		require.NoError(t, survivor.group.AddLearner(t.Context(), server.name))
-		require.NoError(t, survivor.group.PromoteLearner(t.Context(), server.name))
+		require.NoError(t, survivor.group.ChangeMembership(t.Context(), AddLearner, server.name))
+		require.NoError(t, survivor.group.ChangeMembership(t.Context(), PromoteLearner, server.name))
 	}
 	cluster.checkValues(expected)
 }

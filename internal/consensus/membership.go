@@ -116,13 +116,16 @@ type MembershipChange uint8
 
 // The membership changes.
 const (
+	// AddLearner adds a non-voting member.
 	AddLearner MembershipChange = iota + 1
+	// PromoteLearner makes a learner a voter once it has caught up.
 	PromoteLearner
+	// RemoveMember removes any member but the leader, unless that leaves no healthy majority.
 	RemoveMember
 )
 
 // ChangeMembership works toward a change, and reports whether it is in force. Call it
-// repeatedly, with one ping round, until it is. A promotion waits until the learner has caught up.
+// repeatedly, with one ping round, until it is.
 func (n *Node) ChangeMembership(change MembershipChange, name string, round PingRound) (isDone bool, err error) {
 	if !n.isLeader() {
 		return false, ErrNotLeader

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"os"
@@ -177,12 +176,12 @@ func (h *Host) Accept(peerName string, conn net.Conn) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 
 	reader := &messageReader{source: bufio.NewReaderSize(conn, ioBufferBytes), from: peerName, to: h.config.Name}
-	kind, err := readPreamble(reader.source)
-	if err != nil {
-		h.config.Logger.Warn("refused a connection from a peer", "peer", peerName, "error", err)
+	var preamble [2]byte
+	if _, err := io.ReadFull(reader.source, preamble[:]); err != nil || preamble[0] != protocolVersion {
+		h.config.Logger.Warn("refused a connection from a peer", "peer", peerName, "protocol_version", preamble[0], "expected", protocolVersion, "error", err)
 		return
 	}
-	if kind == connectionSnapshot {
+	if connectionKind(preamble[1]) == connectionSnapshot {
 		if err := h.receiveSnapshot(conn, reader); err != nil {
 			h.config.Logger.Warn("cannot receive a snapshot", "peer", peerName, "error", err)
 		}
@@ -203,15 +202,4 @@ func (h *Host) Accept(peerName string, conn net.Conn) {
 			h.deliverMessage(message)
 		}
 	}
-}
-
-func readPreamble(source io.Reader) (connectionKind, error) {
-	var preamble [2]byte
-	if _, err := io.ReadFull(source, preamble[:]); err != nil {
-		return 0, err
-	}
-	if preamble[0] != protocolVersion {
-		return 0, fmt.Errorf("peer speaks protocol version %d, expected %d", preamble[0], protocolVersion)
-	}
-	return connectionKind(preamble[1]), nil
 }

@@ -135,7 +135,7 @@ func (r *reconciler) changeMembership(ctx context.Context, shardID uint32, group
 		member, isMember := findMember(groupStatus, name)
 		if !isMember {
 			r.logger.Info("adding replica", "shard", shardID, "replica", name)
-			return group.AddLearner(ctx, name)
+			return group.ChangeMembership(ctx, consensus.AddLearner, name)
 		}
 		if member.Learner {
 			learners = append(learners, member)
@@ -147,11 +147,11 @@ func (r *reconciler) changeMembership(ctx context.Context, shardID uint32, group
 		isReplaceable := member.Learner || len(learners) == 0 || !isReachable(member) && promotableIndex >= 0
 		if isReplaceable && member.Name != r.name && !slices.Contains(desired, member.Name) {
 			r.logger.Info("removing replica", "shard", shardID, "replica", member.Name)
-			return group.RemoveMember(ctx, member.Name)
+			return group.ChangeMembership(ctx, consensus.RemoveMember, member.Name)
 		}
 	}
 	if promotableIndex >= 0 {
-		return group.PromoteLearner(ctx, learners[promotableIndex].Name)
+		return group.ChangeMembership(ctx, consensus.PromoteLearner, learners[promotableIndex].Name)
 	}
 	if len(learners) == 0 && !slices.Contains(desired, r.name) {
 		// The next leader removes this replica.
