@@ -42,8 +42,13 @@ type Policy struct {
 	DefaultQuota *Quota `protobuf:"bytes,7,opt,name=default_quota,json=defaultQuota,proto3" json:"default_quota,omitempty"`
 	// Size of one tenant's retained, finished tasks on one shard, from which its new submissions there are refused.
 	HistoryLimitBytes *int64 `protobuf:"varint,8,opt,name=history_limit_bytes,json=historyLimitBytes,proto3,oneof" json:"history_limit_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Mean time between failures of one cell or platform. A reset keeps the cell's disk, and a loss does not.
+	// They decide where and how often a job's state is saved while the backplanes are too busy to acknowledge it.
+	CellResetMtbf    *durationpb.Duration `protobuf:"bytes,60,opt,name=cell_reset_mtbf,json=cellResetMtbf,proto3" json:"cell_reset_mtbf,omitempty"`
+	CellLossMtbf     *durationpb.Duration `protobuf:"bytes,61,opt,name=cell_loss_mtbf,json=cellLossMtbf,proto3" json:"cell_loss_mtbf,omitempty"`
+	PlatformLossMtbf *durationpb.Duration `protobuf:"bytes,62,opt,name=platform_loss_mtbf,json=platformLossMtbf,proto3" json:"platform_loss_mtbf,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -130,6 +135,27 @@ func (x *Policy) GetHistoryLimitBytes() int64 {
 		return *x.HistoryLimitBytes
 	}
 	return 0
+}
+
+func (x *Policy) GetCellResetMtbf() *durationpb.Duration {
+	if x != nil {
+		return x.CellResetMtbf
+	}
+	return nil
+}
+
+func (x *Policy) GetCellLossMtbf() *durationpb.Duration {
+	if x != nil {
+		return x.CellLossMtbf
+	}
+	return nil
+}
+
+func (x *Policy) GetPlatformLossMtbf() *durationpb.Duration {
+	if x != nil {
+		return x.PlatformLossMtbf
+	}
+	return nil
 }
 
 type GetPolicyRequest struct {
@@ -503,7 +529,7 @@ var File_umbra_v1_policy_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\n" +
-	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\xb8\x04\n" +
+	"\x15umbra/v1/policy.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x15umbra/v1/tenant.proto\"\x85\x06\n" +
 	"\x06Policy\x12=\n" +
 	"\x18approval_threshold_watts\x18\x01 \x01(\x01H\x00R\x16approvalThresholdWatts\x88\x01\x01\x12.\n" +
 	"\x10admission_paused\x18\x02 \x01(\bH\x01R\x0fadmissionPaused\x88\x01\x01\x12@\n" +
@@ -512,7 +538,10 @@ const file_umbra_v1_policy_proto_rawDesc = "" +
 	"\fcell_timeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vcellTimeout\x12D\n" +
 	"\x10platform_timeout\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x0fplatformTimeout\x124\n" +
 	"\rdefault_quota\x18\a \x01(\v2\x0f.umbra.v1.QuotaR\fdefaultQuota\x123\n" +
-	"\x13history_limit_bytes\x18\b \x01(\x03H\x02R\x11historyLimitBytes\x88\x01\x01B\x1b\n" +
+	"\x13history_limit_bytes\x18\b \x01(\x03H\x02R\x11historyLimitBytes\x88\x01\x01\x12A\n" +
+	"\x0fcell_reset_mtbf\x18< \x01(\v2\x19.google.protobuf.DurationR\rcellResetMtbf\x12?\n" +
+	"\x0ecell_loss_mtbf\x18= \x01(\v2\x19.google.protobuf.DurationR\fcellLossMtbf\x12G\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\v2\x19.google.protobuf.DurationR\x10platformLossMtbfB\x1b\n" +
 	"\x19_approval_threshold_wattsB\x13\n" +
 	"\x11_admission_pausedB\x16\n" +
 	"\x14_history_limit_bytes\"\x12\n" +
@@ -576,23 +605,26 @@ var file_umbra_v1_policy_proto_depIdxs = []int32{
 	8,  // 2: umbra.v1.Policy.cell_timeout:type_name -> google.protobuf.Duration
 	8,  // 3: umbra.v1.Policy.platform_timeout:type_name -> google.protobuf.Duration
 	9,  // 4: umbra.v1.Policy.default_quota:type_name -> umbra.v1.Quota
-	0,  // 5: umbra.v1.GetPolicyResponse.policy:type_name -> umbra.v1.Policy
-	0,  // 6: umbra.v1.UpdatePolicyRequest.policy:type_name -> umbra.v1.Policy
-	0,  // 7: umbra.v1.UpdatePolicyResponse.policy:type_name -> umbra.v1.Policy
-	10, // 8: umbra.v1.AuditEntry.time:type_name -> google.protobuf.Timestamp
-	10, // 9: umbra.v1.ListAuditEntriesRequest.since:type_name -> google.protobuf.Timestamp
-	5,  // 10: umbra.v1.ListAuditEntriesResponse.entries:type_name -> umbra.v1.AuditEntry
-	1,  // 11: umbra.v1.PolicyService.GetPolicy:input_type -> umbra.v1.GetPolicyRequest
-	3,  // 12: umbra.v1.PolicyService.UpdatePolicy:input_type -> umbra.v1.UpdatePolicyRequest
-	6,  // 13: umbra.v1.PolicyService.ListAuditEntries:input_type -> umbra.v1.ListAuditEntriesRequest
-	2,  // 14: umbra.v1.PolicyService.GetPolicy:output_type -> umbra.v1.GetPolicyResponse
-	4,  // 15: umbra.v1.PolicyService.UpdatePolicy:output_type -> umbra.v1.UpdatePolicyResponse
-	7,  // 16: umbra.v1.PolicyService.ListAuditEntries:output_type -> umbra.v1.ListAuditEntriesResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 5: umbra.v1.Policy.cell_reset_mtbf:type_name -> google.protobuf.Duration
+	8,  // 6: umbra.v1.Policy.cell_loss_mtbf:type_name -> google.protobuf.Duration
+	8,  // 7: umbra.v1.Policy.platform_loss_mtbf:type_name -> google.protobuf.Duration
+	0,  // 8: umbra.v1.GetPolicyResponse.policy:type_name -> umbra.v1.Policy
+	0,  // 9: umbra.v1.UpdatePolicyRequest.policy:type_name -> umbra.v1.Policy
+	0,  // 10: umbra.v1.UpdatePolicyResponse.policy:type_name -> umbra.v1.Policy
+	10, // 11: umbra.v1.AuditEntry.time:type_name -> google.protobuf.Timestamp
+	10, // 12: umbra.v1.ListAuditEntriesRequest.since:type_name -> google.protobuf.Timestamp
+	5,  // 13: umbra.v1.ListAuditEntriesResponse.entries:type_name -> umbra.v1.AuditEntry
+	1,  // 14: umbra.v1.PolicyService.GetPolicy:input_type -> umbra.v1.GetPolicyRequest
+	3,  // 15: umbra.v1.PolicyService.UpdatePolicy:input_type -> umbra.v1.UpdatePolicyRequest
+	6,  // 16: umbra.v1.PolicyService.ListAuditEntries:input_type -> umbra.v1.ListAuditEntriesRequest
+	2,  // 17: umbra.v1.PolicyService.GetPolicy:output_type -> umbra.v1.GetPolicyResponse
+	4,  // 18: umbra.v1.PolicyService.UpdatePolicy:output_type -> umbra.v1.UpdatePolicyResponse
+	7,  // 19: umbra.v1.PolicyService.ListAuditEntries:output_type -> umbra.v1.ListAuditEntriesResponse
+	17, // [17:20] is the sub-list for method output_type
+	14, // [14:17] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_policy_proto_init() }

@@ -1339,7 +1339,7 @@ func (x *Segment) GetHeatWatts() float64 {
 	return 0
 }
 
-// Checkpoint is the last acknowledged checkpoint of a task.
+// Checkpoint is the last acknowledged checkpoint of a task, or one of its recovery points.
 type Checkpoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Epoch of the instance that took it.
@@ -1610,8 +1610,19 @@ type Task struct {
 	TransferredBytes int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The mode in effect. It is unspecified only for a task that 0.1.0 accepted without UMBRA_CHECKPOINTS.
 	CheckpointMode CheckpointMode `protobuf:"varint,22,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The verified checkpoints after checkpoint that have too few copies to be acknowledged, oldest first.
+	// A new instance resumes from the last one. Their outputs are not committed, and they list none.
+	RecoveryPoints []*Checkpoint `protobuf:"bytes,60,rep,name=recovery_points,json=recoveryPoints,proto3" json:"recovery_points,omitempty"`
+	// The time between two recovery points on the job's own disk, and on a second cell. Absent if it takes none.
+	LocalPointInterval   *durationpb.Duration `protobuf:"bytes,61,opt,name=local_point_interval,json=localPointInterval,proto3" json:"local_point_interval,omitempty"`
+	PartnerPointInterval *durationpb.Duration `protobuf:"bytes,62,opt,name=partner_point_interval,json=partnerPointInterval,proto3" json:"partner_point_interval,omitempty"`
+	// The run time, at the requested power, that a started job would repeat if its cell were
+	// reset, its cell destroyed or its platform destroyed now. Absent for a task without an instance.
+	LossOnReset      *durationpb.Duration `protobuf:"bytes,63,opt,name=loss_on_reset,json=lossOnReset,proto3" json:"loss_on_reset,omitempty"`
+	LossWithCell     *durationpb.Duration `protobuf:"bytes,64,opt,name=loss_with_cell,json=lossWithCell,proto3" json:"loss_with_cell,omitempty"`
+	LossWithPlatform *durationpb.Duration `protobuf:"bytes,65,opt,name=loss_with_platform,json=lossWithPlatform,proto3" json:"loss_with_platform,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -1798,6 +1809,48 @@ func (x *Task) GetCheckpointMode() CheckpointMode {
 	return CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
 }
 
+func (x *Task) GetRecoveryPoints() []*Checkpoint {
+	if x != nil {
+		return x.RecoveryPoints
+	}
+	return nil
+}
+
+func (x *Task) GetLocalPointInterval() *durationpb.Duration {
+	if x != nil {
+		return x.LocalPointInterval
+	}
+	return nil
+}
+
+func (x *Task) GetPartnerPointInterval() *durationpb.Duration {
+	if x != nil {
+		return x.PartnerPointInterval
+	}
+	return nil
+}
+
+func (x *Task) GetLossOnReset() *durationpb.Duration {
+	if x != nil {
+		return x.LossOnReset
+	}
+	return nil
+}
+
+func (x *Task) GetLossWithCell() *durationpb.Duration {
+	if x != nil {
+		return x.LossWithCell
+	}
+	return nil
+}
+
+func (x *Task) GetLossWithPlatform() *durationpb.Duration {
+	if x != nil {
+		return x.LossWithPlatform
+	}
+	return nil
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
@@ -1910,7 +1963,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xc6\a\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xec\n" +
+	"\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1940,7 +1994,13 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\afailure\x18\x13 \x01(\tR\afailure\x12*\n" +
 	"\x11energy_watt_hours\x18\x14 \x01(\x01R\x0fenergyWattHours\x12+\n" +
 	"\x11transferred_bytes\x18\x15 \x01(\x03R\x10transferredBytes\x12A\n" +
-	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointModeB\f\n" +
+	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12=\n" +
+	"\x0frecovery_points\x18< \x03(\v2\x14.umbra.v1.CheckpointR\x0erecoveryPoints\x12K\n" +
+	"\x14local_point_interval\x18= \x01(\v2\x19.google.protobuf.DurationR\x12localPointInterval\x12O\n" +
+	"\x16partner_point_interval\x18> \x01(\v2\x19.google.protobuf.DurationR\x14partnerPointInterval\x12=\n" +
+	"\rloss_on_reset\x18? \x01(\v2\x19.google.protobuf.DurationR\vlossOnReset\x12?\n" +
+	"\x0eloss_with_cell\x18@ \x01(\v2\x19.google.protobuf.DurationR\flossWithCell\x12G\n" +
+	"\x12loss_with_platform\x18A \x01(\v2\x19.google.protobuf.DurationR\x10lossWithPlatformB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -2098,11 +2158,17 @@ var file_umbra_v1_task_proto_depIdxs = []int32{
 	23, // 39: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
 	19, // 40: umbra.v1.Task.move:type_name -> umbra.v1.Move
 	6,  // 41: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	17, // 42: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	23, // 43: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	23, // 44: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	23, // 45: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	23, // 46: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	23, // 47: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }

@@ -809,7 +809,9 @@ type Task struct {
 	// It has no meaning unless the task is pending and has a reservation.
 	StorageCells []string `protobuf:"bytes,35,rep,name=storage_cells,json=storageCells,proto3" json:"storage_cells,omitempty"`
 	// Nil until an instance has ended through a fault of its cell.
-	Restart       *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
+	// Nil if the job has never had a recovery point, nor an interval for one.
+	Recovery      *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1047,6 +1049,116 @@ func (x *Task) GetRestart() *Restart {
 	return nil
 }
 
+func (x *Task) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+// Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
+// They save work and commit nothing. A new instance resumes from the last one.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time between two points on the job's own disk; 0 for none.
+	LocalInterval int64 `protobuf:"varint,1,opt,name=local_interval,json=localInterval,proto3" json:"local_interval,omitempty"`
+	// The time between two points that are copied to the partner replica; 0 for none.
+	PartnerInterval int64 `protobuf:"varint,2,opt,name=partner_interval,json=partnerInterval,proto3" json:"partner_interval,omitempty"`
+	// The partner should be on another platform than the job.
+	IsPartnerRemote bool `protobuf:"varint,3,opt,name=is_partner_remote,json=isPartnerRemote,proto3" json:"is_partner_remote,omitempty"`
+	// In order of version. Each descends from its predecessor, and the first from Task.checkpoint.
+	// Their holders are current, and their new_outputs extend those of Task.checkpoint.
+	Points []*Checkpoint `protobuf:"bytes,4,rep,name=points,proto3" json:"points,omitempty"`
+	// The highest version that has been a point, without its trees. Holders may have
+	// deleted any earlier one, so none of those is acknowledged or recorded any more.
+	LastVersion *Content `protobuf:"bytes,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// While the task has no instance, the last point is kept until this time even if no holder is connected.
+	WaitUntil int64 `protobuf:"varint,6,opt,name=wait_until,json=waitUntil,proto3" json:"wait_until,omitempty"`
+	// The attempts that resumed from a point and failed without recording another.
+	FailedResumeCount uint32 `protobuf:"varint,7,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Recovery) GetLocalInterval() int64 {
+	if x != nil {
+		return x.LocalInterval
+	}
+	return 0
+}
+
+func (x *Recovery) GetPartnerInterval() int64 {
+	if x != nil {
+		return x.PartnerInterval
+	}
+	return 0
+}
+
+func (x *Recovery) GetIsPartnerRemote() bool {
+	if x != nil {
+		return x.IsPartnerRemote
+	}
+	return false
+}
+
+func (x *Recovery) GetPoints() []*Checkpoint {
+	if x != nil {
+		return x.Points
+	}
+	return nil
+}
+
+func (x *Recovery) GetLastVersion() *Content {
+	if x != nil {
+		return x.LastVersion
+	}
+	return nil
+}
+
+func (x *Recovery) GetWaitUntil() int64 {
+	if x != nil {
+		return x.WaitUntil
+	}
+	return 0
+}
+
+func (x *Recovery) GetFailedResumeCount() uint32 {
+	if x != nil {
+		return x.FailedResumeCount
+	}
+	return 0
+}
+
 // Restart limits the restarts that follow a fault of a cell, and so count as no attempt.
 type Restart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1062,7 +1174,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1186,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1199,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -1143,7 +1255,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1267,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1280,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1288,7 +1400,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1412,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1425,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1355,7 +1467,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1479,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1492,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -1425,7 +1537,7 @@ func (x *Content) GetResultBytes() int64 {
 	return 0
 }
 
-// Checkpoint is an acknowledged resume point, or the result of a finished task.
+// Checkpoint is an acknowledged checkpoint, a recovery point, or the result of a finished task.
 type Checkpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Content     *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
@@ -1442,13 +1554,15 @@ type Checkpoint struct {
 	FailedResumeCount uint32 `protobuf:"varint,8,opt,name=failed_resume_count,json=failedResumeCount,proto3" json:"failed_resume_count,omitempty"`
 	// The job starts in an empty state directory, and work_done is 0. Its result tree is still restored.
 	IsStateAbandoned bool `protobuf:"varint,9,opt,name=is_state_abandoned,json=isStateAbandoned,proto3" json:"is_state_abandoned,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Only for a recovery point: a holder is on another platform than the task's cell.
+	HasRemoteHolder bool `protobuf:"varint,60,opt,name=has_remote_holder,json=hasRemoteHolder,proto3" json:"has_remote_holder,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1574,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1587,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -1539,6 +1653,13 @@ func (x *Checkpoint) GetIsStateAbandoned() bool {
 	return false
 }
 
+func (x *Checkpoint) GetHasRemoteHolder() bool {
+	if x != nil {
+		return x.HasRemoteHolder
+	}
+	return false
+}
+
 // Move is a handoff in progress from Task.cell.
 type Move struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1564,7 +1685,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1697,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1710,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1692,7 +1813,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1825,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1838,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Object) GetId() uint64 {
@@ -1832,7 +1953,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1965,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1978,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -1895,14 +2016,20 @@ type Replica struct {
 	// The cell is admitted to fetch Object.content from a verified replica.
 	Fetching bool `protobuf:"varint,5,opt,name=fetching,proto3" json:"fetching,omitempty"`
 	// The replica is being replaced. It keeps and serves its copy, and gets no new version.
-	Retiring      bool `protobuf:"varint,6,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	Retiring bool `protobuf:"varint,6,opt,name=retiring,proto3" json:"retiring,omitempty"`
+	// The recovery point that the cell has verified, or nil. The cell deletes older versions, except Object.content.
+	Point *Content `protobuf:"bytes,60,opt,name=point,proto3" json:"point,omitempty"`
+	// The recovery point that the cell is admitted to fetch, or nil.
+	FetchingPoint *Content `protobuf:"bytes,61,opt,name=fetching_point,json=fetchingPoint,proto3" json:"fetching_point,omitempty"`
+	// The job copies its periodic recovery points to this replica.
+	IsPartner     bool `protobuf:"varint,62,opt,name=is_partner,json=isPartner,proto3" json:"is_partner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2041,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2054,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replica) GetCell() string {
@@ -1972,6 +2099,27 @@ func (x *Replica) GetRetiring() bool {
 	return false
 }
 
+func (x *Replica) GetPoint() *Content {
+	if x != nil {
+		return x.Point
+	}
+	return nil
+}
+
+func (x *Replica) GetFetchingPoint() *Content {
+	if x != nil {
+		return x.FetchingPoint
+	}
+	return nil
+}
+
+func (x *Replica) GetIsPartner() bool {
+	if x != nil {
+		return x.IsPartner
+	}
+	return false
+}
+
 // Cell is the state of one compute cell.
 type Cell struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2004,7 +2152,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2164,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2177,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cell) GetName() string {
@@ -2143,7 +2291,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2303,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2316,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2203,7 +2351,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2363,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2376,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2259,14 +2407,16 @@ type Agent struct {
 	// Why the agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,6,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
 	// Set by a SensorReport. The cell runs no job and receives no copy, but serves those that it has.
-	SensorLost    bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SensorLost bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
+	// An agent of release 0.1.0 would resume a job from Task.checkpoint in spite of a later point.
+	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2428,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2441,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Agent) GetAddress() string {
@@ -2343,6 +2493,13 @@ func (x *Agent) GetSensorLost() bool {
 	return false
 }
 
+func (x *Agent) GetSupportsRecoveryPoints() bool {
+	if x != nil {
+		return x.SupportsRecoveryPoints
+	}
+	return false
+}
+
 // Telemetry is the last publication for a cell, without its forecast.
 type Telemetry struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -2373,7 +2530,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2542,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2555,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -2532,7 +2689,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2701,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2714,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -2602,14 +2759,18 @@ type Policy struct {
 	// The number of shards among which default_quota is divided.
 	ShardCount uint32 `protobuf:"varint,20,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// A task's first instance gets the epoch after this one. A restore raises it, and nothing lowers it.
-	EpochFloor    uint64 `protobuf:"varint,21,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EpochFloor uint64 `protobuf:"varint,21,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// The mean times between failures of one cell or platform, which decide the levels and intervals of recovery points.
+	CellResetMtbf    int64 `protobuf:"varint,60,opt,name=cell_reset_mtbf,json=cellResetMtbf,proto3" json:"cell_reset_mtbf,omitempty"`
+	CellLossMtbf     int64 `protobuf:"varint,61,opt,name=cell_loss_mtbf,json=cellLossMtbf,proto3" json:"cell_loss_mtbf,omitempty"`
+	PlatformLossMtbf int64 `protobuf:"varint,62,opt,name=platform_loss_mtbf,json=platformLossMtbf,proto3" json:"platform_loss_mtbf,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2782,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2795,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -2707,6 +2868,27 @@ func (x *Policy) GetEpochFloor() uint64 {
 	return 0
 }
 
+func (x *Policy) GetCellResetMtbf() int64 {
+	if x != nil {
+		return x.CellResetMtbf
+	}
+	return 0
+}
+
+func (x *Policy) GetCellLossMtbf() int64 {
+	if x != nil {
+		return x.CellLossMtbf
+	}
+	return 0
+}
+
+func (x *Policy) GetPlatformLossMtbf() int64 {
+	if x != nil {
+		return x.PlatformLossMtbf
+	}
+	return 0
+}
+
 // Quota is a shard's share of a tenant's limits. A zero field selects the default.
 type Quota struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2726,7 +2908,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2920,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2933,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Quota) GetTenant() string {
@@ -2824,7 +3006,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +3018,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +3031,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Setting) GetKey() string {
@@ -2887,7 +3069,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3081,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3094,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -3007,7 +3189,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\x9e\b\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd2\b\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -3046,9 +3228,19 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vowner_shard\x18\x1b \x01(\rR\n" +
 	"ownerShard\x12#\n" +
 	"\rstorage_cells\x18# \x03(\tR\fstorageCells\x12/\n" +
-	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestartB\f\n" +
+	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x122\n" +
+	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecoveryB\f\n" +
 	"\n" +
-	"_exit_code\"s\n" +
+	"_exit_code\"\xc3\x02\n" +
+	"\bRecovery\x12%\n" +
+	"\x0elocal_interval\x18\x01 \x01(\x03R\rlocalInterval\x12)\n" +
+	"\x10partner_interval\x18\x02 \x01(\x03R\x0fpartnerInterval\x12*\n" +
+	"\x11is_partner_remote\x18\x03 \x01(\bR\x0fisPartnerRemote\x120\n" +
+	"\x06points\x18\x04 \x03(\v2\x18.umbra.ledger.CheckpointR\x06points\x128\n" +
+	"\flast_version\x18\x05 \x01(\v2\x15.umbra.ledger.ContentR\vlastVersion\x12\x1d\n" +
+	"\n" +
+	"wait_until\x18\x06 \x01(\x03R\twaitUntil\x12.\n" +
+	"\x13failed_resume_count\x18\a \x01(\rR\x11failedResumeCount\"s\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -3088,7 +3280,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"stateBytes\x12\x1f\n" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
-	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\"\xec\x02\n" +
+	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\"\x98\x03\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -3101,7 +3293,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vstate_epoch\x18\a \x01(\x04R\n" +
 	"stateEpoch\x12.\n" +
 	"\x13failed_resume_count\x18\b \x01(\rR\x11failedResumeCount\x12,\n" +
-	"\x12is_state_abandoned\x18\t \x01(\bR\x10isStateAbandoned\"\xbf\x02\n" +
+	"\x12is_state_abandoned\x18\t \x01(\bR\x10isStateAbandoned\x12*\n" +
+	"\x11has_remote_holder\x18< \x01(\bR\x0fhasRemoteHolder\"\xbf\x02\n" +
 	"\x04Move\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x127\n" +
@@ -3136,14 +3329,18 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xa9\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\xb3\x02\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05grant\x18\x03 \x01(\x04R\x05grant\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\bR\bverified\x12\x1a\n" +
 	"\bfetching\x18\x05 \x01(\bR\bfetching\x12\x1a\n" +
-	"\bretiring\x18\x06 \x01(\bR\bretiring\"\xf1\x04\n" +
+	"\bretiring\x18\x06 \x01(\bR\bretiring\x12+\n" +
+	"\x05point\x18< \x01(\v2\x15.umbra.ledger.ContentR\x05point\x12<\n" +
+	"\x0efetching_point\x18= \x01(\v2\x15.umbra.ledger.ContentR\rfetchingPoint\x12\x1d\n" +
+	"\n" +
+	"is_partner\x18> \x01(\bR\tisPartner\"\xf1\x04\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -3172,7 +3369,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eDuplicateAgent\x12)\n" +
 	"\x05agent\x18\x01 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x12\x1f\n" +
 	"\vdetected_at\x18\x02 \x01(\x03R\n" +
-	"detectedAt\"\xe7\x01\n" +
+	"detectedAt\"\xa1\x02\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -3181,7 +3378,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
 	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
-	"sensorLost\"\xeb\x04\n" +
+	"sensorLost\x128\n" +
+	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\"\xeb\x04\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -3211,7 +3409,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\tLimitStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05power\x18\x02 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\xa3\x03\n" +
+	"\x04heat\x18\x03 \x01(\x03R\x04heat\"\x9f\x04\n" +
 	"\x06Policy\x12-\n" +
 	"\x12approval_threshold\x18\x01 \x01(\x03R\x11approvalThreshold\x12)\n" +
 	"\x10admission_paused\x18\x02 \x01(\bR\x0fadmissionPaused\x12%\n" +
@@ -3224,7 +3422,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vshard_count\x18\x14 \x01(\rR\n" +
 	"shardCount\x12\x1f\n" +
 	"\vepoch_floor\x18\x15 \x01(\x04R\n" +
-	"epochFloor\"\x97\x02\n" +
+	"epochFloor\x12&\n" +
+	"\x0fcell_reset_mtbf\x18< \x01(\x03R\rcellResetMtbf\x12$\n" +
+	"\x0ecell_loss_mtbf\x18= \x01(\x03R\fcellLossMtbf\x12,\n" +
+	"\x12platform_loss_mtbf\x18> \x01(\x03R\x10platformLossMtbf\"\x97\x02\n" +
 	"\x05Quota\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12#\n" +
 	"\rrunning_power\x18\x02 \x01(\x03R\frunningPower\x12#\n" +
@@ -3275,7 +3476,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Status)(0),            // 0: umbra.ledger.Status
 	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
@@ -3286,83 +3487,89 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Input)(nil),          // 6: umbra.ledger.Input
 	(*Segment)(nil),        // 7: umbra.ledger.Segment
 	(*Task)(nil),           // 8: umbra.ledger.Task
-	(*Restart)(nil),        // 9: umbra.ledger.Restart
-	(*Decision)(nil),       // 10: umbra.ledger.Decision
-	(*DecisionChange)(nil), // 11: umbra.ledger.DecisionChange
-	(*Content)(nil),        // 12: umbra.ledger.Content
-	(*Checkpoint)(nil),     // 13: umbra.ledger.Checkpoint
-	(*Move)(nil),           // 14: umbra.ledger.Move
-	(*Object)(nil),         // 15: umbra.ledger.Object
-	(*UnsavedLogs)(nil),    // 16: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),        // 17: umbra.ledger.Replica
-	(*Cell)(nil),           // 18: umbra.ledger.Cell
-	(*Quarantine)(nil),     // 19: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil), // 20: umbra.ledger.DuplicateAgent
-	(*Agent)(nil),          // 21: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 22: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 23: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 24: umbra.ledger.Policy
-	(*Quota)(nil),          // 25: umbra.ledger.Quota
-	(*Setting)(nil),        // 26: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 27: umbra.ledger.AuditRecord
-	nil,                    // 28: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 29: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 30: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0), // 31: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),        // 32: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 33: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 34: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 35: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 36: umbra.v1.Output
+	(*Recovery)(nil),       // 9: umbra.ledger.Recovery
+	(*Restart)(nil),        // 10: umbra.ledger.Restart
+	(*Decision)(nil),       // 11: umbra.ledger.Decision
+	(*DecisionChange)(nil), // 12: umbra.ledger.DecisionChange
+	(*Content)(nil),        // 13: umbra.ledger.Content
+	(*Checkpoint)(nil),     // 14: umbra.ledger.Checkpoint
+	(*Move)(nil),           // 15: umbra.ledger.Move
+	(*Object)(nil),         // 16: umbra.ledger.Object
+	(*UnsavedLogs)(nil),    // 17: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),        // 18: umbra.ledger.Replica
+	(*Cell)(nil),           // 19: umbra.ledger.Cell
+	(*Quarantine)(nil),     // 20: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil), // 21: umbra.ledger.DuplicateAgent
+	(*Agent)(nil),          // 22: umbra.ledger.Agent
+	(*Telemetry)(nil),      // 23: umbra.ledger.Telemetry
+	(*LimitStep)(nil),      // 24: umbra.ledger.LimitStep
+	(*Policy)(nil),         // 25: umbra.ledger.Policy
+	(*Quota)(nil),          // 26: umbra.ledger.Quota
+	(*Setting)(nil),        // 27: umbra.ledger.Setting
+	(*AuditRecord)(nil),    // 28: umbra.ledger.AuditRecord
+	nil,                    // 29: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),       // 30: umbra.v1.Priority
+	(*v1.ExecJob)(nil),     // 31: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0), // 32: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),        // 33: umbra.v1.Outcome
+	(v1.ReasonCode)(0),     // 34: umbra.v1.ReasonCode
+	(v1.Resource)(0),       // 35: umbra.v1.Resource
+	(v1.ChangeKind)(0),     // 36: umbra.v1.ChangeKind
+	(*v1.Output)(nil),      // 37: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	8,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	18, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	15, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	25, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	26, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	24, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	27, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	29, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	28, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	19, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	16, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	26, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	27, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	25, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	28, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	30, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	29, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	6,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	30, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	31, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	31, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	32, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	5,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	4,  // 13: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	0,  // 14: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	10, // 15: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	11, // 15: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
 	7,  // 16: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	13, // 17: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	14, // 18: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	9,  // 19: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	32, // 20: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	33, // 21: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	34, // 22: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	11, // 23: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	35, // 24: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	12, // 25: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	36, // 26: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	7,  // 27: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	33, // 28: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	12, // 29: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	17, // 30: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	16, // 31: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	21, // 32: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 33: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	22, // 34: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	23, // 35: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 36: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	19, // 37: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	20, // 38: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	21, // 39: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	25, // 40: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	25, // 41: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	14, // 17: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	15, // 18: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	10, // 19: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	9,  // 20: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	14, // 21: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	13, // 22: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	33, // 23: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	34, // 24: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	35, // 25: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	12, // 26: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	36, // 27: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	13, // 28: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	37, // 29: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	7,  // 30: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	34, // 31: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	13, // 32: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	18, // 33: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	17, // 34: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	13, // 35: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	13, // 36: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	22, // 37: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	2,  // 38: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	23, // 39: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	24, // 40: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	1,  // 41: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	20, // 42: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	21, // 43: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	22, // 44: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	26, // 45: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	26, // 46: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -3377,7 +3584,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

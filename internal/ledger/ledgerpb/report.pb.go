@@ -574,8 +574,10 @@ type CheckpointReport struct {
 	MoveAttempt uint64 `protobuf:"varint,4,opt,name=move_attempt,json=moveAttempt,proto3" json:"move_attempt,omitempty"`
 	// Bytes that the source sent for this checkpoint.
 	TransferredBytes int64 `protobuf:"varint,5,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Asks only to record a recovery point. A handoff becomes one if its chain is too short for an acknowledgement.
+	IsRecoveryPoint bool `protobuf:"varint,60,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckpointReport) Reset() {
@@ -641,6 +643,13 @@ func (x *CheckpointReport) GetTransferredBytes() int64 {
 		return x.TransferredBytes
 	}
 	return 0
+}
+
+func (x *CheckpointReport) GetIsRecoveryPoint() bool {
+	if x != nil {
+		return x.IsRecoveryPoint
+	}
+	return false
 }
 
 // ExitReport states that an instance has ended.
@@ -1114,7 +1123,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"3\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\x83\x02\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xaf\x02\n" +
 	"\x10CheckpointReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x128\n" +
 	"\n" +
@@ -1122,7 +1131,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"checkpoint\x121\n" +
 	"\breceipts\x18\x03 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12!\n" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
-	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\"\xea\x02\n" +
+	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
+	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\"\xea\x02\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +

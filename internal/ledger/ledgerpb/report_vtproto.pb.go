@@ -601,6 +601,18 @@ func (m *CheckpointReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRecoveryPoint {
+		i--
+		if m.IsRecoveryPoint {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.TransferredBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransferredBytes))
 		i--
@@ -1308,6 +1320,9 @@ func (m *CheckpointReport) SizeVT() (n int) {
 	}
 	if m.TransferredBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TransferredBytes))
+	}
+	if m.IsRecoveryPoint {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2744,6 +2759,26 @@ func (m *CheckpointReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecoveryPoint", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecoveryPoint = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

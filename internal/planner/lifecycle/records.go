@@ -43,6 +43,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells
+	next.Recovery = task.Recovery
 	return next
 }
 
