@@ -35,7 +35,9 @@ type Artifact struct {
 	// The latest deadline of the unfinished tasks that name it as an input. It falls within a minute of a task's end.
 	PinnedUntil *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=pinned_until,json=pinnedUntil,proto3" json:"pinned_until,omitempty"`
 	// Cells with a verified copy.
-	Holders       []string `protobuf:"bytes,8,rep,name=holders,proto3" json:"holders,omitempty"`
+	Holders []string `protobuf:"bytes,8,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The content is a tar archive, plain or compressed with gzip, which a job sees as a directory.
+	IsDirectory   bool `protobuf:"varint,9,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,12 +128,21 @@ func (x *Artifact) GetHolders() []string {
 	return nil
 }
 
+func (x *Artifact) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
 type CreateArtifactRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Sha256        string                 `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant    string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Sha256    string                 `protobuf:"bytes,4,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// As in Artifact.
+	IsDirectory   bool `protobuf:"varint,5,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +203,13 @@ func (x *CreateArtifactRequest) GetSha256() string {
 		return x.Sha256
 	}
 	return ""
+}
+
+func (x *CreateArtifactRequest) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
 }
 
 type CreateArtifactResponse struct {
@@ -767,7 +785,7 @@ var File_umbra_v1_artifact_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\n" +
-	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc0\x02\n" +
+	"\x17umbra/v1/artifact.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe3\x02\n" +
 	"\bArtifact\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -779,13 +797,15 @@ const file_umbra_v1_artifact_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12=\n" +
 	"\fpinned_until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\vpinnedUntil\x12\x18\n" +
-	"\aholders\x18\b \x03(\tR\aholders\"z\n" +
+	"\aholders\x18\b \x03(\tR\aholders\x12!\n" +
+	"\fis_directory\x18\t \x01(\bR\visDirectory\"\x9d\x01\n" +
 	"\x15CreateArtifactRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06sha256\x18\x04 \x01(\tR\x06sha256\"H\n" +
+	"\x06sha256\x18\x04 \x01(\tR\x06sha256\x12!\n" +
+	"\fis_directory\x18\x05 \x01(\bR\visDirectory\"H\n" +
 	"\x16CreateArtifactResponse\x12.\n" +
 	"\bartifact\x18\x01 \x01(\v2\x12.umbra.v1.ArtifactR\bartifact\"o\n" +
 	"\x15UploadArtifactRequest\x12\x12\n" +

@@ -38,6 +38,8 @@ const (
 	CellState_CELL_STATE_LOST CellState = 5
 	// The agent sends heartbeats, but its disk, its transfers or its jobs fail. See Cell.quarantine_reason.
 	CellState_CELL_STATE_QUARANTINED CellState = 6
+	// An operator keeps new jobs off the cell.
+	CellState_CELL_STATE_CORDONED CellState = 7
 )
 
 // Enum value maps for CellState.
@@ -50,6 +52,7 @@ var (
 		4: "CELL_STATE_UNREACHABLE",
 		5: "CELL_STATE_LOST",
 		6: "CELL_STATE_QUARANTINED",
+		7: "CELL_STATE_CORDONED",
 	}
 	CellState_value = map[string]int32{
 		"CELL_STATE_UNSPECIFIED": 0,
@@ -59,6 +62,7 @@ var (
 		"CELL_STATE_UNREACHABLE": 4,
 		"CELL_STATE_LOST":        5,
 		"CELL_STATE_QUARANTINED": 6,
+		"CELL_STATE_CORDONED":    7,
 	}
 )
 
@@ -133,8 +137,22 @@ type Cell struct {
 	QuarantineReason string `protobuf:"bytes,40,opt,name=quarantine_reason,json=quarantineReason,proto3" json:"quarantine_reason,omitempty"`
 	// Describes a refused second process with the cell's credentials; empty if there is none.
 	DuplicateAgent string `protobuf:"bytes,41,opt,name=duplicate_agent,json=duplicateAgent,proto3" json:"duplicate_agent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The limits in full sunlight.
+	RatedPowerWatts float64 `protobuf:"fixed64,90,opt,name=rated_power_watts,json=ratedPowerWatts,proto3" json:"rated_power_watts,omitempty"`
+	RatedHeatWatts  float64 `protobuf:"fixed64,91,opt,name=rated_heat_watts,json=ratedHeatWatts,proto3" json:"rated_heat_watts,omitempty"`
+	// These hold whatever the state is.
+	Draining           bool                 `protobuf:"varint,92,opt,name=draining,proto3" json:"draining,omitempty"`
+	Cordoned           bool                 `protobuf:"varint,93,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,94,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
+	// The cell is drained, and has no job and no copy.
+	SafeToSwitchOff bool `protobuf:"varint,95,opt,name=safe_to_switch_off,json=safeToSwitchOff,proto3" json:"safe_to_switch_off,omitempty"`
+	// The jobs that are throttled or suspended. ListCells sets this and the next two only with include_jobs.
+	SlowedJobCount uint32 `protobuf:"varint,96,opt,name=slowed_job_count,json=slowedJobCount,proto3" json:"slowed_job_count,omitempty"`
+	// The work that the cell's jobs would repeat if the cell, or its whole platform, were destroyed now.
+	CellRiskWattHours     float64 `protobuf:"fixed64,97,opt,name=cell_risk_watt_hours,json=cellRiskWattHours,proto3" json:"cell_risk_watt_hours,omitempty"`
+	PlatformRiskWattHours float64 `protobuf:"fixed64,98,opt,name=platform_risk_watt_hours,json=platformRiskWattHours,proto3" json:"platform_risk_watt_hours,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -363,6 +381,69 @@ func (x *Cell) GetDuplicateAgent() string {
 	return ""
 }
 
+func (x *Cell) GetRatedPowerWatts() float64 {
+	if x != nil {
+		return x.RatedPowerWatts
+	}
+	return 0
+}
+
+func (x *Cell) GetRatedHeatWatts() float64 {
+	if x != nil {
+		return x.RatedHeatWatts
+	}
+	return 0
+}
+
+func (x *Cell) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Cell) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
+func (x *Cell) GetMaintenanceWindows() []*MaintenanceWindow {
+	if x != nil {
+		return x.MaintenanceWindows
+	}
+	return nil
+}
+
+func (x *Cell) GetSafeToSwitchOff() bool {
+	if x != nil {
+		return x.SafeToSwitchOff
+	}
+	return false
+}
+
+func (x *Cell) GetSlowedJobCount() uint32 {
+	if x != nil {
+		return x.SlowedJobCount
+	}
+	return 0
+}
+
+func (x *Cell) GetCellRiskWattHours() float64 {
+	if x != nil {
+		return x.CellRiskWattHours
+	}
+	return 0
+}
+
+func (x *Cell) GetPlatformRiskWattHours() float64 {
+	if x != nil {
+		return x.PlatformRiskWattHours
+	}
+	return 0
+}
+
 // TimelineStep holds from start until the next step.
 type TimelineStep struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -529,10 +610,12 @@ func (x *GetCellResponse) GetCell() *Cell {
 }
 
 type ListCellsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Platform  string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	PageSize  int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Also read each cell's jobs, which takes longer and may shorten a page.
+	IncludeJobs   bool `protobuf:"varint,4,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +669,13 @@ func (x *ListCellsRequest) GetPageToken() string {
 		return x.PageToken
 	}
 	return ""
+}
+
+func (x *ListCellsRequest) GetIncludeJobs() bool {
+	if x != nil {
+		return x.IncludeJobs
+	}
+	return false
 }
 
 type ListCellsResponse struct {
@@ -800,11 +890,392 @@ func (*RestoreCellResponse) Descriptor() ([]byte, []int) {
 	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
+type CordonCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CordonCellRequest) Reset() {
+	*x = CordonCellRequest{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CordonCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CordonCellRequest) ProtoMessage() {}
+
+func (x *CordonCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CordonCellRequest.ProtoReflect.Descriptor instead.
+func (*CordonCellRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CordonCellRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+type CordonCellResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CordonCellResponse) Reset() {
+	*x = CordonCellResponse{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CordonCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CordonCellResponse) ProtoMessage() {}
+
+func (x *CordonCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CordonCellResponse.ProtoReflect.Descriptor instead.
+func (*CordonCellResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{11}
+}
+
+type RetireCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireCellRequest) Reset() {
+	*x = RetireCellRequest{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireCellRequest) ProtoMessage() {}
+
+func (x *RetireCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireCellRequest.ProtoReflect.Descriptor instead.
+func (*RetireCellRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RetireCellRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+type RetireCellResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireCellResponse) Reset() {
+	*x = RetireCellResponse{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireCellResponse) ProtoMessage() {}
+
+func (x *RetireCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireCellResponse.ProtoReflect.Descriptor instead.
+func (*RetireCellResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{13}
+}
+
+// MaintenanceWindow is the time [start, end).
+type MaintenanceWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceWindow) Reset() {
+	*x = MaintenanceWindow{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceWindow) ProtoMessage() {}
+
+func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
+func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *MaintenanceWindow) GetStart() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *MaintenanceWindow) GetEnd() *timestamppb.Timestamp {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type ScheduleMaintenanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Window        *MaintenanceWindow     `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleMaintenanceRequest) Reset() {
+	*x = ScheduleMaintenanceRequest{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleMaintenanceRequest) ProtoMessage() {}
+
+func (x *ScheduleMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*ScheduleMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ScheduleMaintenanceRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *ScheduleMaintenanceRequest) GetWindow() *MaintenanceWindow {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+type ScheduleMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScheduleMaintenanceResponse) Reset() {
+	*x = ScheduleMaintenanceResponse{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScheduleMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScheduleMaintenanceResponse) ProtoMessage() {}
+
+func (x *ScheduleMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScheduleMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*ScheduleMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{16}
+}
+
+type CancelMaintenanceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMaintenanceRequest) Reset() {
+	*x = CancelMaintenanceRequest{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMaintenanceRequest) ProtoMessage() {}
+
+func (x *CancelMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*CancelMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CancelMaintenanceRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+type CancelMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMaintenanceResponse) Reset() {
+	*x = CancelMaintenanceResponse{}
+	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMaintenanceResponse) ProtoMessage() {}
+
+func (x *CancelMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_fleet_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*CancelMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_fleet_proto_rawDescGZIP(), []int{18}
+}
+
 var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xdf\b\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\v\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -838,7 +1309,16 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"sensorLost\x12,\n" +
 	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\x12+\n" +
 	"\x11quarantine_reason\x18( \x01(\tR\x10quarantineReason\x12'\n" +
-	"\x0fduplicate_agent\x18) \x01(\tR\x0eduplicateAgent\"\xf8\x01\n" +
+	"\x0fduplicate_agent\x18) \x01(\tR\x0eduplicateAgent\x12*\n" +
+	"\x11rated_power_watts\x18Z \x01(\x01R\x0fratedPowerWatts\x12(\n" +
+	"\x10rated_heat_watts\x18[ \x01(\x01R\x0eratedHeatWatts\x12\x1a\n" +
+	"\bdraining\x18\\ \x01(\bR\bdraining\x12\x1a\n" +
+	"\bcordoned\x18] \x01(\bR\bcordoned\x12L\n" +
+	"\x13maintenance_windows\x18^ \x03(\v2\x1b.umbra.v1.MaintenanceWindowR\x12maintenanceWindows\x12+\n" +
+	"\x12safe_to_switch_off\x18_ \x01(\bR\x0fsafeToSwitchOff\x12(\n" +
+	"\x10slowed_job_count\x18` \x01(\rR\x0eslowedJobCount\x12/\n" +
+	"\x14cell_risk_watt_hours\x18a \x01(\x01R\x11cellRiskWattHours\x127\n" +
+	"\x18platform_risk_watt_hours\x18b \x01(\x01R\x15platformRiskWattHours\"\xf8\x01\n" +
 	"\fTimelineStep\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12*\n" +
 	"\x11power_limit_watts\x18\x02 \x01(\x01R\x0fpowerLimitWatts\x12(\n" +
@@ -848,12 +1328,13 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x0eGetCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"5\n" +
 	"\x0fGetCellResponse\x12\"\n" +
-	"\x04cell\x18\x01 \x01(\v2\x0e.umbra.v1.CellR\x04cell\"j\n" +
+	"\x04cell\x18\x01 \x01(\v2\x0e.umbra.v1.CellR\x04cell\"\x8d\x01\n" +
 	"\x10ListCellsRequest\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x03 \x01(\tR\tpageToken\"a\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\x12!\n" +
+	"\finclude_jobs\x18\x04 \x01(\bR\vincludeJobs\"a\n" +
 	"\x11ListCellsResponse\x12$\n" +
 	"\x05cells\x18\x01 \x03(\v2\x0e.umbra.v1.CellR\x05cells\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"&\n" +
@@ -862,7 +1343,23 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x11DrainCellResponse\"(\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x15\n" +
-	"\x13RestoreCellResponse*\xbc\x01\n" +
+	"\x13RestoreCellResponse\"'\n" +
+	"\x11CordonCellRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x14\n" +
+	"\x12CordonCellResponse\"'\n" +
+	"\x11RetireCellRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x14\n" +
+	"\x12RetireCellResponse\"s\n" +
+	"\x11MaintenanceWindow\x120\n" +
+	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
+	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\"e\n" +
+	"\x1aScheduleMaintenanceRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x123\n" +
+	"\x06window\x18\x02 \x01(\v2\x1b.umbra.v1.MaintenanceWindowR\x06window\"\x1d\n" +
+	"\x1bScheduleMaintenanceResponse\".\n" +
+	"\x18CancelMaintenanceRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\"\x1b\n" +
+	"\x19CancelMaintenanceResponse*\xd5\x01\n" +
 	"\tCellState\x12\x1a\n" +
 	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10CELL_STATE_READY\x10\x01\x12\x17\n" +
@@ -870,12 +1367,19 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
 	"\x16CELL_STATE_UNREACHABLE\x10\x04\x12\x13\n" +
 	"\x0fCELL_STATE_LOST\x10\x05\x12\x1a\n" +
-	"\x16CELL_STATE_QUARANTINED\x10\x062\xa6\x02\n" +
+	"\x16CELL_STATE_QUARANTINED\x10\x06\x12\x17\n" +
+	"\x13CELL_STATE_CORDONED\x10\a2\xfa\x04\n" +
 	"\fFleetService\x12>\n" +
 	"\aGetCell\x12\x18.umbra.v1.GetCellRequest\x1a\x19.umbra.v1.GetCellResponse\x12D\n" +
 	"\tListCells\x12\x1a.umbra.v1.ListCellsRequest\x1a\x1b.umbra.v1.ListCellsResponse\x12D\n" +
 	"\tDrainCell\x12\x1a.umbra.v1.DrainCellRequest\x1a\x1b.umbra.v1.DrainCellResponse\x12J\n" +
-	"\vRestoreCell\x12\x1c.umbra.v1.RestoreCellRequest\x1a\x1d.umbra.v1.RestoreCellResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\vRestoreCell\x12\x1c.umbra.v1.RestoreCellRequest\x1a\x1d.umbra.v1.RestoreCellResponse\x12G\n" +
+	"\n" +
+	"CordonCell\x12\x1b.umbra.v1.CordonCellRequest\x1a\x1c.umbra.v1.CordonCellResponse\x12G\n" +
+	"\n" +
+	"RetireCell\x12\x1b.umbra.v1.RetireCellRequest\x1a\x1c.umbra.v1.RetireCellResponse\x12b\n" +
+	"\x13ScheduleMaintenance\x12$.umbra.v1.ScheduleMaintenanceRequest\x1a%.umbra.v1.ScheduleMaintenanceResponse\x12\\\n" +
+	"\x11CancelMaintenance\x12\".umbra.v1.CancelMaintenanceRequest\x1a#.umbra.v1.CancelMaintenanceResponseB6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_fleet_proto_rawDescOnce sync.Once
@@ -890,40 +1394,61 @@ func file_umbra_v1_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_umbra_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_umbra_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_umbra_v1_fleet_proto_goTypes = []any{
-	(CellState)(0),                // 0: umbra.v1.CellState
-	(*Cell)(nil),                  // 1: umbra.v1.Cell
-	(*TimelineStep)(nil),          // 2: umbra.v1.TimelineStep
-	(*GetCellRequest)(nil),        // 3: umbra.v1.GetCellRequest
-	(*GetCellResponse)(nil),       // 4: umbra.v1.GetCellResponse
-	(*ListCellsRequest)(nil),      // 5: umbra.v1.ListCellsRequest
-	(*ListCellsResponse)(nil),     // 6: umbra.v1.ListCellsResponse
-	(*DrainCellRequest)(nil),      // 7: umbra.v1.DrainCellRequest
-	(*DrainCellResponse)(nil),     // 8: umbra.v1.DrainCellResponse
-	(*RestoreCellRequest)(nil),    // 9: umbra.v1.RestoreCellRequest
-	(*RestoreCellResponse)(nil),   // 10: umbra.v1.RestoreCellResponse
-	(*timestamppb.Timestamp)(nil), // 11: google.protobuf.Timestamp
+	(CellState)(0),                      // 0: umbra.v1.CellState
+	(*Cell)(nil),                        // 1: umbra.v1.Cell
+	(*TimelineStep)(nil),                // 2: umbra.v1.TimelineStep
+	(*GetCellRequest)(nil),              // 3: umbra.v1.GetCellRequest
+	(*GetCellResponse)(nil),             // 4: umbra.v1.GetCellResponse
+	(*ListCellsRequest)(nil),            // 5: umbra.v1.ListCellsRequest
+	(*ListCellsResponse)(nil),           // 6: umbra.v1.ListCellsResponse
+	(*DrainCellRequest)(nil),            // 7: umbra.v1.DrainCellRequest
+	(*DrainCellResponse)(nil),           // 8: umbra.v1.DrainCellResponse
+	(*RestoreCellRequest)(nil),          // 9: umbra.v1.RestoreCellRequest
+	(*RestoreCellResponse)(nil),         // 10: umbra.v1.RestoreCellResponse
+	(*CordonCellRequest)(nil),           // 11: umbra.v1.CordonCellRequest
+	(*CordonCellResponse)(nil),          // 12: umbra.v1.CordonCellResponse
+	(*RetireCellRequest)(nil),           // 13: umbra.v1.RetireCellRequest
+	(*RetireCellResponse)(nil),          // 14: umbra.v1.RetireCellResponse
+	(*MaintenanceWindow)(nil),           // 15: umbra.v1.MaintenanceWindow
+	(*ScheduleMaintenanceRequest)(nil),  // 16: umbra.v1.ScheduleMaintenanceRequest
+	(*ScheduleMaintenanceResponse)(nil), // 17: umbra.v1.ScheduleMaintenanceResponse
+	(*CancelMaintenanceRequest)(nil),    // 18: umbra.v1.CancelMaintenanceRequest
+	(*CancelMaintenanceResponse)(nil),   // 19: umbra.v1.CancelMaintenanceResponse
+	(*timestamppb.Timestamp)(nil),       // 20: google.protobuf.Timestamp
 }
 var file_umbra_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: umbra.v1.Cell.state:type_name -> umbra.v1.CellState
 	2,  // 1: umbra.v1.Cell.timeline:type_name -> umbra.v1.TimelineStep
-	11, // 2: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
-	1,  // 3: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
-	1,  // 4: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
-	3,  // 5: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
-	5,  // 6: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
-	7,  // 7: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
-	9,  // 8: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
-	4,  // 9: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
-	6,  // 10: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
-	8,  // 11: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
-	10, // 12: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	15, // 2: umbra.v1.Cell.maintenance_windows:type_name -> umbra.v1.MaintenanceWindow
+	20, // 3: umbra.v1.TimelineStep.start:type_name -> google.protobuf.Timestamp
+	1,  // 4: umbra.v1.GetCellResponse.cell:type_name -> umbra.v1.Cell
+	1,  // 5: umbra.v1.ListCellsResponse.cells:type_name -> umbra.v1.Cell
+	20, // 6: umbra.v1.MaintenanceWindow.start:type_name -> google.protobuf.Timestamp
+	20, // 7: umbra.v1.MaintenanceWindow.end:type_name -> google.protobuf.Timestamp
+	15, // 8: umbra.v1.ScheduleMaintenanceRequest.window:type_name -> umbra.v1.MaintenanceWindow
+	3,  // 9: umbra.v1.FleetService.GetCell:input_type -> umbra.v1.GetCellRequest
+	5,  // 10: umbra.v1.FleetService.ListCells:input_type -> umbra.v1.ListCellsRequest
+	7,  // 11: umbra.v1.FleetService.DrainCell:input_type -> umbra.v1.DrainCellRequest
+	9,  // 12: umbra.v1.FleetService.RestoreCell:input_type -> umbra.v1.RestoreCellRequest
+	11, // 13: umbra.v1.FleetService.CordonCell:input_type -> umbra.v1.CordonCellRequest
+	13, // 14: umbra.v1.FleetService.RetireCell:input_type -> umbra.v1.RetireCellRequest
+	16, // 15: umbra.v1.FleetService.ScheduleMaintenance:input_type -> umbra.v1.ScheduleMaintenanceRequest
+	18, // 16: umbra.v1.FleetService.CancelMaintenance:input_type -> umbra.v1.CancelMaintenanceRequest
+	4,  // 17: umbra.v1.FleetService.GetCell:output_type -> umbra.v1.GetCellResponse
+	6,  // 18: umbra.v1.FleetService.ListCells:output_type -> umbra.v1.ListCellsResponse
+	8,  // 19: umbra.v1.FleetService.DrainCell:output_type -> umbra.v1.DrainCellResponse
+	10, // 20: umbra.v1.FleetService.RestoreCell:output_type -> umbra.v1.RestoreCellResponse
+	12, // 21: umbra.v1.FleetService.CordonCell:output_type -> umbra.v1.CordonCellResponse
+	14, // 22: umbra.v1.FleetService.RetireCell:output_type -> umbra.v1.RetireCellResponse
+	17, // 23: umbra.v1.FleetService.ScheduleMaintenance:output_type -> umbra.v1.ScheduleMaintenanceResponse
+	19, // 24: umbra.v1.FleetService.CancelMaintenance:output_type -> umbra.v1.CancelMaintenanceResponse
+	17, // [17:25] is the sub-list for method output_type
+	9,  // [9:17] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_fleet_proto_init() }
@@ -937,7 +1462,7 @@ func file_umbra_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_fleet_proto_rawDesc), len(file_umbra_v1_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	FleetService_GetCell_FullMethodName     = "/umbra.v1.FleetService/GetCell"
-	FleetService_ListCells_FullMethodName   = "/umbra.v1.FleetService/ListCells"
-	FleetService_DrainCell_FullMethodName   = "/umbra.v1.FleetService/DrainCell"
-	FleetService_RestoreCell_FullMethodName = "/umbra.v1.FleetService/RestoreCell"
+	FleetService_GetCell_FullMethodName             = "/umbra.v1.FleetService/GetCell"
+	FleetService_ListCells_FullMethodName           = "/umbra.v1.FleetService/ListCells"
+	FleetService_DrainCell_FullMethodName           = "/umbra.v1.FleetService/DrainCell"
+	FleetService_RestoreCell_FullMethodName         = "/umbra.v1.FleetService/RestoreCell"
+	FleetService_CordonCell_FullMethodName          = "/umbra.v1.FleetService/CordonCell"
+	FleetService_RetireCell_FullMethodName          = "/umbra.v1.FleetService/RetireCell"
+	FleetService_ScheduleMaintenance_FullMethodName = "/umbra.v1.FleetService/ScheduleMaintenance"
+	FleetService_CancelMaintenance_FullMethodName   = "/umbra.v1.FleetService/CancelMaintenance"
 )
 
 // FleetServiceClient is the client API for FleetService service.
@@ -35,8 +39,16 @@ type FleetServiceClient interface {
 	ListCells(ctx context.Context, in *ListCellsRequest, opts ...grpc.CallOption) (*ListCellsResponse, error)
 	// DrainCell moves every job and every needed copy off a cell.
 	DrainCell(ctx context.Context, in *DrainCellRequest, opts ...grpc.CallOption) (*DrainCellResponse, error)
-	// RestoreCell returns a drained cell to service.
+	// RestoreCell returns a drained or cordoned cell to service.
 	RestoreCell(ctx context.Context, in *RestoreCellRequest, opts ...grpc.CallOption) (*RestoreCellResponse, error)
+	// CordonCell keeps new jobs off a cell. Its jobs and copies stay.
+	CordonCell(ctx context.Context, in *CordonCellRequest, opts ...grpc.CallOption) (*CordonCellResponse, error)
+	// RetireCell forgets a cell that is lost or drained, and holds nothing that is still needed.
+	RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*RetireCellResponse, error)
+	// ScheduleMaintenance books a time in which a cell runs nothing. The cell drains ahead of it, and returns to service after it.
+	ScheduleMaintenance(ctx context.Context, in *ScheduleMaintenanceRequest, opts ...grpc.CallOption) (*ScheduleMaintenanceResponse, error)
+	// CancelMaintenance removes all of a cell's maintenance windows.
+	CancelMaintenance(ctx context.Context, in *CancelMaintenanceRequest, opts ...grpc.CallOption) (*CancelMaintenanceResponse, error)
 }
 
 type fleetServiceClient struct {
@@ -87,6 +99,46 @@ func (c *fleetServiceClient) RestoreCell(ctx context.Context, in *RestoreCellReq
 	return out, nil
 }
 
+func (c *fleetServiceClient) CordonCell(ctx context.Context, in *CordonCellRequest, opts ...grpc.CallOption) (*CordonCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CordonCellResponse)
+	err := c.cc.Invoke(ctx, FleetService_CordonCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fleetServiceClient) RetireCell(ctx context.Context, in *RetireCellRequest, opts ...grpc.CallOption) (*RetireCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetireCellResponse)
+	err := c.cc.Invoke(ctx, FleetService_RetireCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fleetServiceClient) ScheduleMaintenance(ctx context.Context, in *ScheduleMaintenanceRequest, opts ...grpc.CallOption) (*ScheduleMaintenanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScheduleMaintenanceResponse)
+	err := c.cc.Invoke(ctx, FleetService_ScheduleMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *fleetServiceClient) CancelMaintenance(ctx context.Context, in *CancelMaintenanceRequest, opts ...grpc.CallOption) (*CancelMaintenanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelMaintenanceResponse)
+	err := c.cc.Invoke(ctx, FleetService_CancelMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FleetServiceServer is the server API for FleetService service.
 // All implementations must embed UnimplementedFleetServiceServer
 // for forward compatibility.
@@ -97,8 +149,16 @@ type FleetServiceServer interface {
 	ListCells(context.Context, *ListCellsRequest) (*ListCellsResponse, error)
 	// DrainCell moves every job and every needed copy off a cell.
 	DrainCell(context.Context, *DrainCellRequest) (*DrainCellResponse, error)
-	// RestoreCell returns a drained cell to service.
+	// RestoreCell returns a drained or cordoned cell to service.
 	RestoreCell(context.Context, *RestoreCellRequest) (*RestoreCellResponse, error)
+	// CordonCell keeps new jobs off a cell. Its jobs and copies stay.
+	CordonCell(context.Context, *CordonCellRequest) (*CordonCellResponse, error)
+	// RetireCell forgets a cell that is lost or drained, and holds nothing that is still needed.
+	RetireCell(context.Context, *RetireCellRequest) (*RetireCellResponse, error)
+	// ScheduleMaintenance books a time in which a cell runs nothing. The cell drains ahead of it, and returns to service after it.
+	ScheduleMaintenance(context.Context, *ScheduleMaintenanceRequest) (*ScheduleMaintenanceResponse, error)
+	// CancelMaintenance removes all of a cell's maintenance windows.
+	CancelMaintenance(context.Context, *CancelMaintenanceRequest) (*CancelMaintenanceResponse, error)
 	mustEmbedUnimplementedFleetServiceServer()
 }
 
@@ -120,6 +180,18 @@ func (UnimplementedFleetServiceServer) DrainCell(context.Context, *DrainCellRequ
 }
 func (UnimplementedFleetServiceServer) RestoreCell(context.Context, *RestoreCellRequest) (*RestoreCellResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreCell not implemented")
+}
+func (UnimplementedFleetServiceServer) CordonCell(context.Context, *CordonCellRequest) (*CordonCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CordonCell not implemented")
+}
+func (UnimplementedFleetServiceServer) RetireCell(context.Context, *RetireCellRequest) (*RetireCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireCell not implemented")
+}
+func (UnimplementedFleetServiceServer) ScheduleMaintenance(context.Context, *ScheduleMaintenanceRequest) (*ScheduleMaintenanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScheduleMaintenance not implemented")
+}
+func (UnimplementedFleetServiceServer) CancelMaintenance(context.Context, *CancelMaintenanceRequest) (*CancelMaintenanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelMaintenance not implemented")
 }
 func (UnimplementedFleetServiceServer) mustEmbedUnimplementedFleetServiceServer() {}
 func (UnimplementedFleetServiceServer) testEmbeddedByValue()                      {}
@@ -214,6 +286,78 @@ func _FleetService_RestoreCell_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _FleetService_CordonCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CordonCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).CordonCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_CordonCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).CordonCell(ctx, req.(*CordonCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FleetService_RetireCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).RetireCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_RetireCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).RetireCell(ctx, req.(*RetireCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FleetService_ScheduleMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScheduleMaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).ScheduleMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_ScheduleMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).ScheduleMaintenance(ctx, req.(*ScheduleMaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _FleetService_CancelMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelMaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FleetServiceServer).CancelMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: FleetService_CancelMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FleetServiceServer).CancelMaintenance(ctx, req.(*CancelMaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // FleetService_ServiceDesc is the grpc.ServiceDesc for FleetService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -236,6 +380,22 @@ var FleetService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreCell",
 			Handler:    _FleetService_RestoreCell_Handler,
+		},
+		{
+			MethodName: "CordonCell",
+			Handler:    _FleetService_CordonCell_Handler,
+		},
+		{
+			MethodName: "RetireCell",
+			Handler:    _FleetService_RetireCell_Handler,
+		},
+		{
+			MethodName: "ScheduleMaintenance",
+			Handler:    _FleetService_ScheduleMaintenance_Handler,
+		},
+		{
+			MethodName: "CancelMaintenance",
+			Handler:    _FleetService_CancelMaintenance_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

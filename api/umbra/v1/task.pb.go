@@ -541,8 +541,10 @@ type TaskSpec struct {
 	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
 	// The time after stop_signal in which the job can save its state and request a checkpoint. Default: 10 s.
 	StopGracePeriod *durationpb.Duration `protobuf:"bytes,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Requires exec. An uploaded OCI image archive, whose files replace the cell's system directories.
+	Image         string `protobuf:"bytes,90,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskSpec) Reset() {
@@ -747,6 +749,13 @@ func (x *TaskSpec) GetStopGracePeriod() *durationpb.Duration {
 	return nil
 }
 
+func (x *TaskSpec) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
 type isTaskSpec_Driver interface {
 	isTaskSpec_Driver()
 }
@@ -811,9 +820,11 @@ func (x *SyntheticJob) GetDirtyFraction() float64 {
 
 // ExecJob runs a program in a sandbox.
 type ExecJob struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
-	Env           map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Command []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"`
+	Env     map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Environment variables that only the job sees. Every response has "[redacted]" for their values.
+	Secrets       map[string]string `protobuf:"bytes,90,rep,name=secrets,proto3" json:"secrets,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,12 +873,21 @@ func (x *ExecJob) GetEnv() map[string]string {
 	return nil
 }
 
-// Input mounts an uploaded artifact read-only in the job's input directory.
+func (x *ExecJob) GetSecrets() map[string]string {
+	if x != nil {
+		return x.Secrets
+	}
+	return nil
+}
+
+// Input mounts an uploaded artifact, or the outputs of another task, read-only in the job's input directory.
 type Input struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Artifact string                 `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	// File name in the input directory. Default: the artifact's name.
-	Path          string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// Name in the input directory. Default: the artifact's name, or the task's request ID.
+	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	// In place of artifact, the request ID of a task of the same group.
+	Task          string `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +936,75 @@ func (x *Input) GetPath() string {
 	return ""
 }
 
+func (x *Input) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+// Verdict is an approver's answer.
+type Verdict struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Approved bool                   `protobuf:"varint,1,opt,name=approved,proto3" json:"approved,omitempty"`
+	// The name in the approver's token.
+	Approver      string                 `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
+	DecidedAt     *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Verdict) GetApproved() bool {
+	if x != nil {
+		return x.Approved
+	}
+	return false
+}
+
+func (x *Verdict) GetApprover() string {
+	if x != nil {
+		return x.Approver
+	}
+	return ""
+}
+
+func (x *Verdict) GetDecidedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DecidedAt
+	}
+	return nil
+}
+
 // Reason explains a decision. requested and available are in the unit of resource.
 type Reason struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -930,7 +1019,7 @@ type Reason struct {
 
 func (x *Reason) Reset() {
 	*x = Reason{}
-	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1031,7 @@ func (x *Reason) String() string {
 func (*Reason) ProtoMessage() {}
 
 func (x *Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1044,7 @@ func (x *Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reason.ProtoReflect.Descriptor instead.
 func (*Reason) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reason) GetCode() ReasonCode {
@@ -1006,7 +1095,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1107,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1120,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Window) GetStart() *timestamppb.Timestamp {
@@ -1067,7 +1156,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1079,7 +1168,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1092,7 +1181,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1127,7 +1216,7 @@ type Suggestion struct {
 
 func (x *Suggestion) Reset() {
 	*x = Suggestion{}
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1228,7 @@ func (x *Suggestion) String() string {
 func (*Suggestion) ProtoMessage() {}
 
 func (x *Suggestion) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1241,7 @@ func (x *Suggestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suggestion.ProtoReflect.Descriptor instead.
 func (*Suggestion) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Suggestion) GetPowerWatts() float64 {
@@ -1186,7 +1275,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1287,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1300,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1283,7 +1372,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1384,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1397,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Segment) GetStart() *timestamppb.Timestamp {
@@ -1362,7 +1451,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1463,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1476,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Checkpoint) GetEpoch() uint64 {
@@ -1459,7 +1548,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1560,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1573,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Output) GetName() string {
@@ -1523,7 +1612,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1624,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1637,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1621,13 +1710,18 @@ type Task struct {
 	LossOnReset      *durationpb.Duration `protobuf:"bytes,63,opt,name=loss_on_reset,json=lossOnReset,proto3" json:"loss_on_reset,omitempty"`
 	LossWithCell     *durationpb.Duration `protobuf:"bytes,64,opt,name=loss_with_cell,json=lossWithCell,proto3" json:"loss_with_cell,omitempty"`
 	LossWithPlatform *durationpb.Duration `protobuf:"bytes,65,opt,name=loss_with_platform,json=lossWithPlatform,proto3" json:"loss_with_platform,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Measured for a program, as of its last checkpoint or its exit. It omits work that was discarded.
+	CpuTime         *durationpb.Duration `protobuf:"bytes,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	PeakMemoryBytes int64                `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	// Set once the task was approved or denied.
+	Verdict       *Verdict `protobuf:"bytes,92,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1733,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1746,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Task) GetTenant() string {
@@ -1851,11 +1945,32 @@ func (x *Task) GetLossWithPlatform() *durationpb.Duration {
 	return nil
 }
 
+func (x *Task) GetCpuTime() *durationpb.Duration {
+	if x != nil {
+		return x.CpuTime
+	}
+	return nil
+}
+
+func (x *Task) GetPeakMemoryBytes() int64 {
+	if x != nil {
+		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
+func (x *Task) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x8f\t\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\t\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -1884,7 +1999,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x0fcheckpoint_mode\x18\x15 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12\x1f\n" +
 	"\vstop_signal\x18\x16 \x01(\tR\n" +
 	"stopSignal\x12E\n" +
-	"\x11stop_grace_period\x18\x17 \x01(\v2\x19.google.protobuf.DurationR\x0fstopGracePeriod\x1a9\n" +
+	"\x11stop_grace_period\x18\x17 \x01(\v2\x19.google.protobuf.DurationR\x0fstopGracePeriod\x12\x14\n" +
+	"\x05image\x18Z \x01(\tR\x05image\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
@@ -1892,16 +2008,26 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\v_heat_watts\"M\n" +
 	"\fSyntheticJob\x12*\n" +
 	"\x0edirty_fraction\x18\x01 \x01(\x01H\x00R\rdirtyFraction\x88\x01\x01B\x11\n" +
-	"\x0f_dirty_fraction\"\x89\x01\n" +
+	"\x0f_dirty_fraction\"\xff\x01\n" +
 	"\aExecJob\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12,\n" +
-	"\x03env\x18\x02 \x03(\v2\x1a.umbra.v1.ExecJob.EnvEntryR\x03env\x1a6\n" +
+	"\x03env\x18\x02 \x03(\v2\x1a.umbra.v1.ExecJob.EnvEntryR\x03env\x128\n" +
+	"\asecrets\x18Z \x03(\v2\x1e.umbra.v1.ExecJob.SecretsEntryR\asecrets\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"7\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fSecretsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"K\n" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
-	"\x04path\x18\x02 \x01(\tR\x04path\"\xb8\x01\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
+	"\x04task\x18\x03 \x01(\tR\x04task\"|\n" +
+	"\aVerdict\x12\x1a\n" +
+	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
+	"\bapprover\x18\x02 \x01(\tR\bapprover\x129\n" +
+	"\n" +
+	"decided_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tdecidedAt\"\xb8\x01\n" +
 	"\x06Reason\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
@@ -1963,8 +2089,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xec\n" +
-	"\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xfb\v\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2000,7 +2125,10 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x16partner_point_interval\x18> \x01(\v2\x19.google.protobuf.DurationR\x14partnerPointInterval\x12=\n" +
 	"\rloss_on_reset\x18? \x01(\v2\x19.google.protobuf.DurationR\vlossOnReset\x12?\n" +
 	"\x0eloss_with_cell\x18@ \x01(\v2\x19.google.protobuf.DurationR\flossWithCell\x12G\n" +
-	"\x12loss_with_platform\x18A \x01(\v2\x19.google.protobuf.DurationR\x10lossWithPlatformB\f\n" +
+	"\x12loss_with_platform\x18A \x01(\v2\x19.google.protobuf.DurationR\x10lossWithPlatform\x124\n" +
+	"\bcpu_time\x18Z \x01(\v2\x19.google.protobuf.DurationR\acpuTime\x12*\n" +
+	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12+\n" +
+	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdictB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -2087,7 +2215,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
@@ -2100,75 +2228,81 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(*SyntheticJob)(nil),          // 8: umbra.v1.SyntheticJob
 	(*ExecJob)(nil),               // 9: umbra.v1.ExecJob
 	(*Input)(nil),                 // 10: umbra.v1.Input
-	(*Reason)(nil),                // 11: umbra.v1.Reason
-	(*Window)(nil),                // 12: umbra.v1.Window
-	(*Change)(nil),                // 13: umbra.v1.Change
-	(*Suggestion)(nil),            // 14: umbra.v1.Suggestion
-	(*Decision)(nil),              // 15: umbra.v1.Decision
-	(*Segment)(nil),               // 16: umbra.v1.Segment
-	(*Checkpoint)(nil),            // 17: umbra.v1.Checkpoint
-	(*Output)(nil),                // 18: umbra.v1.Output
-	(*Move)(nil),                  // 19: umbra.v1.Move
-	(*Task)(nil),                  // 20: umbra.v1.Task
-	nil,                           // 21: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 22: umbra.v1.ExecJob.EnvEntry
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
+	(*Verdict)(nil),               // 11: umbra.v1.Verdict
+	(*Reason)(nil),                // 12: umbra.v1.Reason
+	(*Window)(nil),                // 13: umbra.v1.Window
+	(*Change)(nil),                // 14: umbra.v1.Change
+	(*Suggestion)(nil),            // 15: umbra.v1.Suggestion
+	(*Decision)(nil),              // 16: umbra.v1.Decision
+	(*Segment)(nil),               // 17: umbra.v1.Segment
+	(*Checkpoint)(nil),            // 18: umbra.v1.Checkpoint
+	(*Output)(nil),                // 19: umbra.v1.Output
+	(*Move)(nil),                  // 20: umbra.v1.Move
+	(*Task)(nil),                  // 21: umbra.v1.Task
+	nil,                           // 22: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 23: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 24: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	23, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	24, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	25, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	26, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	23, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	24, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	21, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	25, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	26, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	22, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
 	10, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	23, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	25, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
 	8,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
 	9,  // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
 	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	23, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
-	22, // 12: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	3,  // 13: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 14: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	24, // 15: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	24, // 16: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 17: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	24, // 18: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 19: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	24, // 20: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	11, // 21: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	12, // 22: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	13, // 23: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	14, // 24: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	24, // 25: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	24, // 26: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	24, // 27: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	18, // 28: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	24, // 29: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	16, // 30: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 31: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	15, // 32: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 33: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	24, // 34: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	24, // 35: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	24, // 36: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	16, // 37: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	17, // 38: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	23, // 39: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	19, // 40: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 41: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	17, // 42: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	23, // 43: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	23, // 44: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	23, // 45: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	23, // 46: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	23, // 47: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	25, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	23, // 12: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	24, // 13: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	26, // 14: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 15: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 16: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	26, // 17: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	26, // 18: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 19: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	26, // 20: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 21: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	26, // 22: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	12, // 23: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	13, // 24: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	14, // 25: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	15, // 26: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	26, // 27: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	26, // 28: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	26, // 29: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	19, // 30: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	26, // 31: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	17, // 32: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	2,  // 33: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	16, // 34: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 35: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	26, // 36: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	26, // 37: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	26, // 38: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	17, // 39: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	18, // 40: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	25, // 41: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	20, // 42: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 43: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	18, // 44: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	25, // 45: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	25, // 46: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	25, // 47: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	25, // 48: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	25, // 49: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	25, // 50: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	11, // 51: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2181,14 +2315,14 @@ func file_umbra_v1_task_proto_init() {
 		(*TaskSpec_Exec)(nil),
 	}
 	file_umbra_v1_task_proto_msgTypes[1].OneofWrappers = []any{}
-	file_umbra_v1_task_proto_msgTypes[13].OneofWrappers = []any{}
+	file_umbra_v1_task_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

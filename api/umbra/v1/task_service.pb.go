@@ -652,7 +652,9 @@ type ExplainTaskResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Task  *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
 	// The current blocker, expected window and suggestion. It is not committed and has no version.
-	Outlook       *Decision `protobuf:"bytes,2,opt,name=outlook,proto3" json:"outlook,omitempty"`
+	Outlook *Decision `protobuf:"bytes,2,opt,name=outlook,proto3" json:"outlook,omitempty"`
+	// The cells that hold the task's checkpoint now. Checkpoint.holders are those at its commit.
+	Holders       []string `protobuf:"bytes,90,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +699,13 @@ func (x *ExplainTaskResponse) GetTask() *Task {
 func (x *ExplainTaskResponse) GetOutlook() *Decision {
 	if x != nil {
 		return x.Outlook
+	}
+	return nil
+}
+
+func (x *ExplainTaskResponse) GetHolders() []string {
+	if x != nil {
+		return x.Holders
 	}
 	return nil
 }
@@ -1010,9 +1019,10 @@ type TaskFilter struct {
 	Cell       string            `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
 	RequestIds []string          `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
 	// With a tenant, a list reads only the tasks that have this prefix.
-	RequestIdPrefix string `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RequestIdPrefix    string `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	RequestIdSubstring string `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -1090,6 +1100,13 @@ func (x *TaskFilter) GetRequestIds() []string {
 func (x *TaskFilter) GetRequestIdPrefix() string {
 	if x != nil {
 		return x.RequestIdPrefix
+	}
+	return ""
+}
+
+func (x *TaskFilter) GetRequestIdSubstring() string {
+	if x != nil {
+		return x.RequestIdSubstring
 	}
 	return ""
 }
@@ -1463,10 +1480,11 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x12ExplainTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"g\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x81\x01\n" +
 	"\x13ExplainTaskResponse\x12\"\n" +
 	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\x12,\n" +
-	"\aoutlook\x18\x02 \x01(\v2\x12.umbra.v1.DecisionR\aoutlook\"J\n" +
+	"\aoutlook\x18\x02 \x01(\v2\x12.umbra.v1.DecisionR\aoutlook\x12\x18\n" +
+	"\aholders\x18Z \x03(\tR\aholders\"J\n" +
 	"\x11CancelTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
@@ -1485,7 +1503,7 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\x15ListDecisionsResponse\x120\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\xd6\x02\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\x88\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
@@ -1495,7 +1513,8 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\x04cell\x18\x05 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
 	"requestIds\x12*\n" +
-	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x1a9\n" +
+	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x120\n" +
+	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +

@@ -198,9 +198,12 @@ type Usage struct {
 	EnergyWattHours  float64                `protobuf:"fixed64,6,opt,name=energy_watt_hours,json=energyWattHours,proto3" json:"energy_watt_hours,omitempty"`
 	TransferredBytes int64                  `protobuf:"varint,7,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Storage that the tenant's checkpoints, results and artifacts reserve now, counting one copy of each.
-	StorageBytes  int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StorageBytes int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
+	// The measured CPU time of the programs, and the highest memory of any one.
+	CpuSeconds      float64 `protobuf:"fixed64,9,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	PeakMemoryBytes int64   `protobuf:"varint,10,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -285,6 +288,20 @@ func (x *Usage) GetTransferredBytes() int64 {
 func (x *Usage) GetStorageBytes() int64 {
 	if x != nil {
 		return x.StorageBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetCpuSeconds() float64 {
+	if x != nil {
+		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *Usage) GetPeakMemoryBytes() int64 {
+	if x != nil {
+		return x.PeakMemoryBytes
 	}
 	return 0
 }
@@ -764,7 +781,7 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\x1b_reserved_energy_watt_hoursB\x17\n" +
 	"\x15_critical_power_wattsB\r\n" +
 	"\v_live_tasksB\x10\n" +
-	"\x0e_storage_bytes\"\xb9\x02\n" +
+	"\x0e_storage_bytes\"\x86\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -773,7 +790,11 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\x0erejected_tasks\x18\x05 \x01(\x03R\rrejectedTasks\x12*\n" +
 	"\x11energy_watt_hours\x18\x06 \x01(\x01R\x0fenergyWattHours\x12+\n" +
 	"\x11transferred_bytes\x18\a \x01(\x03R\x10transferredBytes\x12#\n" +
-	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\"*\n" +
+	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\x12\x1f\n" +
+	"\vcpu_seconds\x18\t \x01(\x01R\n" +
+	"cpuSeconds\x12*\n" +
+	"\x11peak_memory_bytes\x18\n" +
+	" \x01(\x03R\x0fpeakMemoryBytes\"*\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xcb\x01\n" +
 	"\x11GetTenantResponse\x12\x16\n" +

@@ -22,6 +22,288 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LocateInputsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The task's cell, or the target of its move.
+	Cell     string            `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Platform string            `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
+	Task     *ledgerpb.TaskKey `protobuf:"bytes,3,opt,name=task,proto3" json:"task,omitempty"`
+	// An index in Spec.inputs.
+	FirstIndex    uint32 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateInputsRequest) Reset() {
+	*x = LocateInputsRequest{}
+	mi := &file_agent_agentpb_input_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateInputsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateInputsRequest) ProtoMessage() {}
+
+func (x *LocateInputsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_input_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateInputsRequest.ProtoReflect.Descriptor instead.
+func (*LocateInputsRequest) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LocateInputsRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *LocateInputsRequest) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
+func (x *LocateInputsRequest) GetTask() *ledgerpb.TaskKey {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *LocateInputsRequest) GetFirstIndex() uint32 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+type LocateInputsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each input from first_index on: at least one, and perhaps not all.
+	Sources       []*InputSource `protobuf:"bytes,1,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateInputsResponse) Reset() {
+	*x = LocateInputsResponse{}
+	mi := &file_agent_agentpb_input_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateInputsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateInputsResponse) ProtoMessage() {}
+
+func (x *LocateInputsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_input_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateInputsResponse.ProtoReflect.Descriptor instead.
+func (*LocateInputsResponse) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LocateInputsResponse) GetSources() []*InputSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// InputSource is a file or directory in the result tree of a stored version.
+type InputSource struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	ObjectId uint64                 `protobuf:"varint,1,opt,name=object_id,json=objectId,proto3" json:"object_id,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Sequence uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The tree's digest, which also entitles a cell to read it. It is empty if a task has left no result.
+	ResultTree []byte `protobuf:"bytes,4,opt,name=result_tree,json=resultTree,proto3" json:"result_tree,omitempty"`
+	Path       string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// Hexadecimal; empty for a directory.
+	Sha256 string `protobuf:"bytes,6,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// Cells of the caller's platform that have asked for the same content earlier.
+	Caches []*InputHolder `protobuf:"bytes,7,rep,name=caches,proto3" json:"caches,omitempty"`
+	// The cells with a verified copy, nearest first.
+	Replicas []*InputHolder `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Set if an agent of 0.1.0 holds a copy, which it serves only to servers.
+	Relay         *ReadInputRequest `protobuf:"bytes,9,opt,name=relay,proto3" json:"relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputSource) Reset() {
+	*x = InputSource{}
+	mi := &file_agent_agentpb_input_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputSource) ProtoMessage() {}
+
+func (x *InputSource) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_input_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputSource.ProtoReflect.Descriptor instead.
+func (*InputSource) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InputSource) GetObjectId() uint64 {
+	if x != nil {
+		return x.ObjectId
+	}
+	return 0
+}
+
+func (x *InputSource) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *InputSource) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *InputSource) GetResultTree() []byte {
+	if x != nil {
+		return x.ResultTree
+	}
+	return nil
+}
+
+func (x *InputSource) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *InputSource) GetSha256() string {
+	if x != nil {
+		return x.Sha256
+	}
+	return ""
+}
+
+func (x *InputSource) GetCaches() []*InputHolder {
+	if x != nil {
+		return x.Caches
+	}
+	return nil
+}
+
+func (x *InputSource) GetReplicas() []*InputHolder {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *InputSource) GetRelay() *ReadInputRequest {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+type InputHolder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Empty for a cell of the caller's shard.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InputHolder) Reset() {
+	*x = InputHolder{}
+	mi := &file_agent_agentpb_input_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InputHolder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InputHolder) ProtoMessage() {}
+
+func (x *InputHolder) ProtoReflect() protoreflect.Message {
+	mi := &file_agent_agentpb_input_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InputHolder.ProtoReflect.Descriptor instead.
+func (*InputHolder) Descriptor() ([]byte, []int) {
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *InputHolder) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *InputHolder) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type ReadInputRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The task's cell, or the target of its move.
@@ -36,7 +318,7 @@ type ReadInputRequest struct {
 
 func (x *ReadInputRequest) Reset() {
 	*x = ReadInputRequest{}
-	mi := &file_agent_agentpb_input_proto_msgTypes[0]
+	mi := &file_agent_agentpb_input_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +330,7 @@ func (x *ReadInputRequest) String() string {
 func (*ReadInputRequest) ProtoMessage() {}
 
 func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_input_proto_msgTypes[0]
+	mi := &file_agent_agentpb_input_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +343,7 @@ func (x *ReadInputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInputRequest.ProtoReflect.Descriptor instead.
 func (*ReadInputRequest) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{0}
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadInputRequest) GetCell() string {
@@ -101,7 +383,7 @@ type ReadInputResponse struct {
 
 func (x *ReadInputResponse) Reset() {
 	*x = ReadInputResponse{}
-	mi := &file_agent_agentpb_input_proto_msgTypes[1]
+	mi := &file_agent_agentpb_input_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +395,7 @@ func (x *ReadInputResponse) String() string {
 func (*ReadInputResponse) ProtoMessage() {}
 
 func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_agent_agentpb_input_proto_msgTypes[1]
+	mi := &file_agent_agentpb_input_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +408,7 @@ func (x *ReadInputResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadInputResponse.ProtoReflect.Descriptor instead.
 func (*ReadInputResponse) Descriptor() ([]byte, []int) {
-	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{1}
+	return file_agent_agentpb_input_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadInputResponse) GetData() []byte {
@@ -140,7 +422,29 @@ var File_agent_agentpb_input_proto protoreflect.FileDescriptor
 
 const file_agent_agentpb_input_proto_rawDesc = "" +
 	"\n" +
-	"\x19agent/agentpb/input.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\"\x8a\x01\n" +
+	"\x19agent/agentpb/input.proto\x12\vumbra.agent\x1a\x1dledger/ledgerpb/command.proto\"\x91\x01\n" +
+	"\x13LocateInputsRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
+	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
+	"\x04task\x18\x03 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
+	"\vfirst_index\x18\x04 \x01(\rR\n" +
+	"firstIndex\"J\n" +
+	"\x14LocateInputsResponse\x122\n" +
+	"\asources\x18\x01 \x03(\v2\x18.umbra.agent.InputSourceR\asources\"\xc6\x02\n" +
+	"\vInputSource\x12\x1b\n" +
+	"\tobject_id\x18\x01 \x01(\x04R\bobjectId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1f\n" +
+	"\vresult_tree\x18\x04 \x01(\fR\n" +
+	"resultTree\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\x12\x16\n" +
+	"\x06sha256\x18\x06 \x01(\tR\x06sha256\x120\n" +
+	"\x06caches\x18\a \x03(\v2\x18.umbra.agent.InputHolderR\x06caches\x124\n" +
+	"\breplicas\x18\b \x03(\v2\x18.umbra.agent.InputHolderR\breplicas\x123\n" +
+	"\x05relay\x18\t \x01(\v2\x1d.umbra.agent.ReadInputRequestR\x05relay\";\n" +
+	"\vInputHolder\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8a\x01\n" +
 	"\x10ReadInputRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12)\n" +
 	"\x04task\x18\x02 \x01(\v2\x15.umbra.ledger.TaskKeyR\x04task\x12\x1f\n" +
@@ -148,8 +452,9 @@ const file_agent_agentpb_input_proto_rawDesc = "" +
 	"inputIndex\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\"'\n" +
 	"\x11ReadInputResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\\\n" +
-	"\fInputService\x12L\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xb1\x01\n" +
+	"\fInputService\x12S\n" +
+	"\fLocateInputs\x12 .umbra.agent.LocateInputsRequest\x1a!.umbra.agent.LocateInputsResponse\x12L\n" +
 	"\tReadInput\x12\x1d.umbra.agent.ReadInputRequest\x1a\x1e.umbra.agent.ReadInputResponse0\x01B8Z6github.com/kobalt-orbital/umbra/internal/agent/agentpbb\x06proto3"
 
 var (
@@ -164,21 +469,32 @@ func file_agent_agentpb_input_proto_rawDescGZIP() []byte {
 	return file_agent_agentpb_input_proto_rawDescData
 }
 
-var file_agent_agentpb_input_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_agent_agentpb_input_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_agent_agentpb_input_proto_goTypes = []any{
-	(*ReadInputRequest)(nil),  // 0: umbra.agent.ReadInputRequest
-	(*ReadInputResponse)(nil), // 1: umbra.agent.ReadInputResponse
-	(*ledgerpb.TaskKey)(nil),  // 2: umbra.ledger.TaskKey
+	(*LocateInputsRequest)(nil),  // 0: umbra.agent.LocateInputsRequest
+	(*LocateInputsResponse)(nil), // 1: umbra.agent.LocateInputsResponse
+	(*InputSource)(nil),          // 2: umbra.agent.InputSource
+	(*InputHolder)(nil),          // 3: umbra.agent.InputHolder
+	(*ReadInputRequest)(nil),     // 4: umbra.agent.ReadInputRequest
+	(*ReadInputResponse)(nil),    // 5: umbra.agent.ReadInputResponse
+	(*ledgerpb.TaskKey)(nil),     // 6: umbra.ledger.TaskKey
 }
 var file_agent_agentpb_input_proto_depIdxs = []int32{
-	2, // 0: umbra.agent.ReadInputRequest.task:type_name -> umbra.ledger.TaskKey
-	0, // 1: umbra.agent.InputService.ReadInput:input_type -> umbra.agent.ReadInputRequest
-	1, // 2: umbra.agent.InputService.ReadInput:output_type -> umbra.agent.ReadInputResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	6, // 0: umbra.agent.LocateInputsRequest.task:type_name -> umbra.ledger.TaskKey
+	2, // 1: umbra.agent.LocateInputsResponse.sources:type_name -> umbra.agent.InputSource
+	3, // 2: umbra.agent.InputSource.caches:type_name -> umbra.agent.InputHolder
+	3, // 3: umbra.agent.InputSource.replicas:type_name -> umbra.agent.InputHolder
+	4, // 4: umbra.agent.InputSource.relay:type_name -> umbra.agent.ReadInputRequest
+	6, // 5: umbra.agent.ReadInputRequest.task:type_name -> umbra.ledger.TaskKey
+	0, // 6: umbra.agent.InputService.LocateInputs:input_type -> umbra.agent.LocateInputsRequest
+	4, // 7: umbra.agent.InputService.ReadInput:input_type -> umbra.agent.ReadInputRequest
+	1, // 8: umbra.agent.InputService.LocateInputs:output_type -> umbra.agent.LocateInputsResponse
+	5, // 9: umbra.agent.InputService.ReadInput:output_type -> umbra.agent.ReadInputResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_agent_agentpb_input_proto_init() }
@@ -192,7 +508,7 @@ func file_agent_agentpb_input_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_agent_agentpb_input_proto_rawDesc), len(file_agent_agentpb_input_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

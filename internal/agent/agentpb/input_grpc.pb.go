@@ -19,16 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	InputService_ReadInput_FullMethodName = "/umbra.agent.InputService/ReadInput"
+	InputService_LocateInputs_FullMethodName = "/umbra.agent.InputService/LocateInputs"
+	InputService_ReadInput_FullMethodName    = "/umbra.agent.InputService/ReadInput"
 )
 
 // InputServiceClient is the client API for InputService service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// InputService gives an agent the inputs of its own tasks. An artifact may be in
-// another shard than the task, so a server relays it. Any server answers.
+// InputService tells an agent where the inputs of its own tasks are. An artifact may be
+// in another shard than the task. Any server answers.
 type InputServiceClient interface {
+	LocateInputs(ctx context.Context, in *LocateInputsRequest, opts ...grpc.CallOption) (*LocateInputsResponse, error)
+	// ReadInput relays an artifact to an agent of 0.1.0, or from one, during an upgrade.
 	ReadInput(ctx context.Context, in *ReadInputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadInputResponse], error)
 }
 
@@ -38,6 +41,16 @@ type inputServiceClient struct {
 
 func NewInputServiceClient(cc grpc.ClientConnInterface) InputServiceClient {
 	return &inputServiceClient{cc}
+}
+
+func (c *inputServiceClient) LocateInputs(ctx context.Context, in *LocateInputsRequest, opts ...grpc.CallOption) (*LocateInputsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateInputsResponse)
+	err := c.cc.Invoke(ctx, InputService_LocateInputs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *inputServiceClient) ReadInput(ctx context.Context, in *ReadInputRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadInputResponse], error) {
@@ -63,9 +76,11 @@ type InputService_ReadInputClient = grpc.ServerStreamingClient[ReadInputResponse
 // All implementations must embed UnimplementedInputServiceServer
 // for forward compatibility.
 //
-// InputService gives an agent the inputs of its own tasks. An artifact may be in
-// another shard than the task, so a server relays it. Any server answers.
+// InputService tells an agent where the inputs of its own tasks are. An artifact may be
+// in another shard than the task. Any server answers.
 type InputServiceServer interface {
+	LocateInputs(context.Context, *LocateInputsRequest) (*LocateInputsResponse, error)
+	// ReadInput relays an artifact to an agent of 0.1.0, or from one, during an upgrade.
 	ReadInput(*ReadInputRequest, grpc.ServerStreamingServer[ReadInputResponse]) error
 	mustEmbedUnimplementedInputServiceServer()
 }
@@ -77,6 +92,9 @@ type InputServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedInputServiceServer struct{}
 
+func (UnimplementedInputServiceServer) LocateInputs(context.Context, *LocateInputsRequest) (*LocateInputsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateInputs not implemented")
+}
 func (UnimplementedInputServiceServer) ReadInput(*ReadInputRequest, grpc.ServerStreamingServer[ReadInputResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadInput not implemented")
 }
@@ -101,6 +119,24 @@ func RegisterInputServiceServer(s grpc.ServiceRegistrar, srv InputServiceServer)
 	s.RegisterService(&InputService_ServiceDesc, srv)
 }
 
+func _InputService_LocateInputs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateInputsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InputServiceServer).LocateInputs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: InputService_LocateInputs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InputServiceServer).LocateInputs(ctx, req.(*LocateInputsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _InputService_ReadInput_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ReadInputRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -118,7 +154,12 @@ type InputService_ReadInputServer = grpc.ServerStreamingServer[ReadInputResponse
 var InputService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "umbra.agent.InputService",
 	HandlerType: (*InputServiceServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "LocateInputs",
+			Handler:    _InputService_LocateInputs_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "ReadInput",

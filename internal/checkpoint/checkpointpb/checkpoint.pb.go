@@ -96,19 +96,22 @@ const (
 	Operation_OPERATION_UPLOAD Operation = 6
 	// The dialer lists and reads the files of a version's state tree.
 	Operation_OPERATION_READ_STATE Operation = 7
+	// The dialer lists and reads the files of the cached input that Hello.capability names.
+	Operation_OPERATION_READ_INPUT Operation = 20
 )
 
 // Enum value maps for Operation.
 var (
 	Operation_name = map[int32]string{
-		0: "OPERATION_UNSPECIFIED",
-		1: "OPERATION_PUSH",
-		2: "OPERATION_FETCH",
-		3: "OPERATION_JOIN",
-		4: "OPERATION_READ_RESULT",
-		5: "OPERATION_READ_LOGS",
-		6: "OPERATION_UPLOAD",
-		7: "OPERATION_READ_STATE",
+		0:  "OPERATION_UNSPECIFIED",
+		1:  "OPERATION_PUSH",
+		2:  "OPERATION_FETCH",
+		3:  "OPERATION_JOIN",
+		4:  "OPERATION_READ_RESULT",
+		5:  "OPERATION_READ_LOGS",
+		6:  "OPERATION_UPLOAD",
+		7:  "OPERATION_READ_STATE",
+		20: "OPERATION_READ_INPUT",
 	}
 	Operation_value = map[string]int32{
 		"OPERATION_UNSPECIFIED": 0,
@@ -119,6 +122,7 @@ var (
 		"OPERATION_READ_LOGS":   5,
 		"OPERATION_UPLOAD":      6,
 		"OPERATION_READ_STATE":  7,
+		"OPERATION_READ_INPUT":  20,
 	}
 )
 
@@ -583,7 +587,9 @@ type Hello struct {
 	// For a push: the hops after the receiver.
 	Chain []*Peer `protobuf:"bytes,7,rep,name=chain,proto3" json:"chain,omitempty"`
 	// For a join: the token that the receiver issued.
-	JoinToken     string `protobuf:"bytes,8,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
+	JoinToken string `protobuf:"bytes,8,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
+	// For a reader that is no replica: a secret that a server has told it.
+	Capability    []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -672,6 +678,13 @@ func (x *Hello) GetJoinToken() string {
 		return x.JoinToken
 	}
 	return ""
+}
+
+func (x *Hello) GetCapability() []byte {
+	if x != nil {
+		return x.Capability
+	}
+	return nil
 }
 
 type Peer struct {
@@ -1253,7 +1266,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xa0\x02\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xc0\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1263,7 +1276,10 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\bpriority\x18\x06 \x01(\x03R\bpriority\x12,\n" +
 	"\x05chain\x18\a \x03(\v2\x16.umbra.checkpoint.PeerR\x05chain\x12\x1d\n" +
 	"\n" +
-	"join_token\x18\b \x01(\tR\tjoinToken\"4\n" +
+	"join_token\x18\b \x01(\tR\tjoinToken\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x14 \x01(\fR\n" +
+	"capability\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"r\n" +
@@ -1304,7 +1320,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x14ENTRY_KIND_DIRECTORY\x10\x01\x12\x16\n" +
 	"\x12ENTRY_KIND_SYMLINK\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_HARD_LINK\x10\x03\x12\x13\n" +
-	"\x0fENTRY_KIND_FIFO\x10\x04*\xc7\x01\n" +
+	"\x0fENTRY_KIND_FIFO\x10\x04*\xe1\x01\n" +
 	"\tOperation\x12\x19\n" +
 	"\x15OPERATION_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATION_PUSH\x10\x01\x12\x13\n" +
@@ -1313,7 +1329,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x15OPERATION_READ_RESULT\x10\x04\x12\x17\n" +
 	"\x13OPERATION_READ_LOGS\x10\x05\x12\x14\n" +
 	"\x10OPERATION_UPLOAD\x10\x06\x12\x18\n" +
-	"\x14OPERATION_READ_STATE\x10\a*\xf1\x01\n" +
+	"\x14OPERATION_READ_STATE\x10\a\x12\x18\n" +
+	"\x14OPERATION_READ_INPUT\x10\x14*\xf1\x01\n" +
 	"\vFailureCode\x12\x1c\n" +
 	"\x18FAILURE_CODE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_CODE_NOT_FOUND\x10\x01\x12\x18\n" +

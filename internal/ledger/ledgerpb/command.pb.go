@@ -157,6 +157,8 @@ type Command struct {
 	//	*Command_RetireCell
 	//	*Command_FinishRestore
 	//	*Command_Refuse
+	//	*Command_CordonCell
+	//	*Command_Maintenance
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -364,6 +366,24 @@ func (x *Command) GetRefuse() Refusal {
 	return Refusal_REFUSAL_NONE
 }
 
+func (x *Command) GetCordonCell() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CordonCell); ok {
+			return x.CordonCell
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetMaintenance() *MaintenanceCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Maintenance); ok {
+			return x.Maintenance
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -435,6 +455,14 @@ type Command_Refuse struct {
 	Refuse Refusal `protobuf:"varint,31,opt,name=refuse,proto3,enum=umbra.ledger.Refusal,oneof"`
 }
 
+type Command_CordonCell struct {
+	CordonCell string `protobuf:"bytes,90,opt,name=cordon_cell,json=cordonCell,proto3,oneof"`
+}
+
+type Command_Maintenance struct {
+	Maintenance *MaintenanceCommand `protobuf:"bytes,91,opt,name=maintenance,proto3,oneof"`
+}
+
 func (*Command_Submit) isCommand_Kind() {}
 
 func (*Command_Plan) isCommand_Kind() {}
@@ -466,6 +494,10 @@ func (*Command_RetireCell) isCommand_Kind() {}
 func (*Command_FinishRestore) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
+
+func (*Command_CordonCell) isCommand_Kind() {}
+
+func (*Command_Maintenance) isCommand_Kind() {}
 
 // TaskCall identifies all attempts of a call that changes a task.
 type TaskCall struct {
@@ -692,6 +724,7 @@ type ApproveCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *TaskKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Approved      bool                   `protobuf:"varint,2,opt,name=approved,proto3" json:"approved,omitempty"`
+	Approver      string                 `protobuf:"bytes,3,opt,name=approver,proto3" json:"approver,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +771,13 @@ func (x *ApproveCommand) GetApproved() bool {
 		return x.Approved
 	}
 	return false
+}
+
+func (x *ApproveCommand) GetApprover() string {
+	if x != nil {
+		return x.Approver
+	}
+	return ""
 }
 
 type PublishCommand struct {
@@ -906,6 +946,59 @@ func (x *DrainCommand) GetDraining() bool {
 	return false
 }
 
+// MaintenanceCommand adds a window to a cell. Without one, it removes all of the cell's.
+type MaintenanceCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Window        *MaintenanceWindow     `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceCommand) Reset() {
+	*x = MaintenanceCommand{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceCommand) ProtoMessage() {}
+
+func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
+func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MaintenanceCommand) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+func (x *MaintenanceCommand) GetWindow() *MaintenanceWindow {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
 // FinishRestoreCommand ends the reconciliation that follows a restore.
 type FinishRestoreCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -917,7 +1010,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1022,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1035,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FinishRestoreCommand) GetForce() bool {
@@ -963,7 +1056,7 @@ type SettingsCommand struct {
 
 func (x *SettingsCommand) Reset() {
 	*x = SettingsCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1068,7 @@ func (x *SettingsCommand) String() string {
 func (*SettingsCommand) ProtoMessage() {}
 
 func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1081,7 @@ func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsCommand.ProtoReflect.Descriptor instead.
 func (*SettingsCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SettingsCommand) GetSettings() []*Setting {
@@ -1019,7 +1112,7 @@ type ArtifactCommand struct {
 
 func (x *ArtifactCommand) Reset() {
 	*x = ArtifactCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1124,7 @@ func (x *ArtifactCommand) String() string {
 func (*ArtifactCommand) ProtoMessage() {}
 
 func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1137,7 @@ func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactCommand.ProtoReflect.Descriptor instead.
 func (*ArtifactCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ArtifactCommand) GetTenant() string {
@@ -1170,7 +1263,7 @@ type UnpinArtifact struct {
 
 func (x *UnpinArtifact) Reset() {
 	*x = UnpinArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1275,7 @@ func (x *UnpinArtifact) String() string {
 func (*UnpinArtifact) ProtoMessage() {}
 
 func (x *UnpinArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1288,7 @@ func (x *UnpinArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinArtifact.ProtoReflect.Descriptor instead.
 func (*UnpinArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnpinArtifact) GetPinnedUntil() int64 {
@@ -1223,13 +1316,14 @@ type CreateArtifact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SizeBytes     int64                  `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	Digest        string                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	IsDirectory   bool                   `protobuf:"varint,3,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateArtifact) Reset() {
 	*x = CreateArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1335,7 @@ func (x *CreateArtifact) String() string {
 func (*CreateArtifact) ProtoMessage() {}
 
 func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1348,7 @@ func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateArtifact.ProtoReflect.Descriptor instead.
 func (*CreateArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateArtifact) GetSizeBytes() int64 {
@@ -1271,6 +1365,13 @@ func (x *CreateArtifact) GetDigest() string {
 	return ""
 }
 
+func (x *CreateArtifact) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
 type CommitArtifact struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Content       *Content               `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
@@ -1281,7 +1382,7 @@ type CommitArtifact struct {
 
 func (x *CommitArtifact) Reset() {
 	*x = CommitArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1394,7 @@ func (x *CommitArtifact) String() string {
 func (*CommitArtifact) ProtoMessage() {}
 
 func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1407,7 @@ func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArtifact.ProtoReflect.Descriptor instead.
 func (*CommitArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitArtifact) GetContent() *Content {
@@ -1339,7 +1440,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1452,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1465,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1406,7 +1507,7 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xa0\b\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\x89\t\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1429,7 +1530,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\vretire_cell\x18\x0f \x01(\tH\x00R\n" +
 	"retireCell\x12K\n" +
 	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestore\x12/\n" +
-	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuseB\x06\n" +
+	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuse\x12!\n" +
+	"\vcordon_cell\x18Z \x01(\tH\x00R\n" +
+	"cordonCell\x12D\n" +
+	"\vmaintenance\x18[ \x01(\v2 .umbra.ledger.MaintenanceCommandH\x00R\vmaintenanceB\x06\n" +
 	"\x04kindB\x10\n" +
 	"\x0e_read_sequence\"2\n" +
 	"\bTaskCall\x12\x16\n" +
@@ -1453,10 +1557,11 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwner\x12/\n" +
 	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadlineB\r\n" +
 	"\v_forward_toB\x0e\n" +
-	"\f_overflow_to\"U\n" +
+	"\f_overflow_to\"q\n" +
 	"\x0eApproveCommand\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x12\x1a\n" +
-	"\bapproved\x18\x02 \x01(\bR\bapproved\"O\n" +
+	"\bapproved\x18\x02 \x01(\bR\bapproved\x12\x1a\n" +
+	"\bapprover\x18\x03 \x01(\tR\bapprover\"O\n" +
 	"\x0ePublishCommand\x12=\n" +
 	"\fpublications\x18\x01 \x03(\v2\x19.umbra.ledger.PublicationR\fpublications\"\xa9\x01\n" +
 	"\vPublication\x12\x12\n" +
@@ -1466,7 +1571,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\bforecast\x18\x04 \x03(\v2\x17.umbra.ledger.LimitStepR\bforecast\">\n" +
 	"\fDrainCommand\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\",\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\"a\n" +
+	"\x12MaintenanceCommand\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\tR\x04cell\x127\n" +
+	"\x06window\x18\x02 \x01(\v2\x1f.umbra.ledger.MaintenanceWindowR\x06window\",\n" +
 	"\x14FinishRestoreCommand\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"D\n" +
 	"\x0fSettingsCommand\x121\n" +
@@ -1484,11 +1592,12 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\rUnpinArtifact\x12!\n" +
 	"\fpinned_until\x18\x01 \x01(\x03R\vpinnedUntil\x12\x1b\n" +
 	"\tobject_id\x18\x02 \x01(\x04R\bobjectId\x12/\n" +
-	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"G\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"j\n" +
 	"\x0eCreateArtifact\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x03R\tsizeBytes\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\tR\x06digest\"t\n" +
+	"\x06digest\x18\x02 \x01(\tR\x06digest\x12!\n" +
+	"\fis_directory\x18\x03 \x01(\bR\visDirectory\"t\n" +
 	"\x0eCommitArtifact\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x121\n" +
 	"\breceipts\x18\x02 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\"\xc5\x01\n" +
@@ -1531,7 +1640,7 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
@@ -1542,29 +1651,31 @@ var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(*PublishCommand)(nil),       // 6: umbra.ledger.PublishCommand
 	(*Publication)(nil),          // 7: umbra.ledger.Publication
 	(*DrainCommand)(nil),         // 8: umbra.ledger.DrainCommand
-	(*FinishRestoreCommand)(nil), // 9: umbra.ledger.FinishRestoreCommand
-	(*SettingsCommand)(nil),      // 10: umbra.ledger.SettingsCommand
-	(*ArtifactCommand)(nil),      // 11: umbra.ledger.ArtifactCommand
-	(*UnpinArtifact)(nil),        // 12: umbra.ledger.UnpinArtifact
-	(*CreateArtifact)(nil),       // 13: umbra.ledger.CreateArtifact
-	(*CommitArtifact)(nil),       // 14: umbra.ledger.CommitArtifact
-	(*Result)(nil),               // 15: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 16: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 17: umbra.ledger.Policy
-	(*Quota)(nil),                // 18: umbra.ledger.Quota
-	(*Registration)(nil),         // 19: umbra.ledger.Registration
-	(*Report)(nil),               // 20: umbra.ledger.Report
-	(*Spec)(nil),                 // 21: umbra.ledger.Spec
-	(*Telemetry)(nil),            // 22: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 23: umbra.ledger.LimitStep
-	(*Setting)(nil),              // 24: umbra.ledger.Setting
-	(*Content)(nil),              // 25: umbra.ledger.Content
-	(*Receipt)(nil),              // 26: umbra.ledger.Receipt
-	(*Task)(nil),                 // 27: umbra.ledger.Task
-	(*Object)(nil),               // 28: umbra.ledger.Object
+	(*MaintenanceCommand)(nil),   // 9: umbra.ledger.MaintenanceCommand
+	(*FinishRestoreCommand)(nil), // 10: umbra.ledger.FinishRestoreCommand
+	(*SettingsCommand)(nil),      // 11: umbra.ledger.SettingsCommand
+	(*ArtifactCommand)(nil),      // 12: umbra.ledger.ArtifactCommand
+	(*UnpinArtifact)(nil),        // 13: umbra.ledger.UnpinArtifact
+	(*CreateArtifact)(nil),       // 14: umbra.ledger.CreateArtifact
+	(*CommitArtifact)(nil),       // 15: umbra.ledger.CommitArtifact
+	(*Result)(nil),               // 16: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 17: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 18: umbra.ledger.Policy
+	(*Quota)(nil),                // 19: umbra.ledger.Quota
+	(*Registration)(nil),         // 20: umbra.ledger.Registration
+	(*Report)(nil),               // 21: umbra.ledger.Report
+	(*Spec)(nil),                 // 22: umbra.ledger.Spec
+	(*Telemetry)(nil),            // 23: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 24: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 25: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 26: umbra.ledger.Setting
+	(*Content)(nil),              // 27: umbra.ledger.Content
+	(*Receipt)(nil),              // 28: umbra.ledger.Receipt
+	(*Task)(nil),                 // 29: umbra.ledger.Task
+	(*Object)(nil),               // 30: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	16, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	17, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
 	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
 	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
@@ -1573,33 +1684,35 @@ var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
 	5,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
 	6,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
 	8,  // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	17, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	18, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	10, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	19, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	20, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	11, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	9,  // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	18, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	19, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	11, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	20, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	21, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	12, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	10, // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
 	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	21, // 17: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	3,  // 18: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	7,  // 19: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	22, // 20: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	23, // 21: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	24, // 22: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	13, // 23: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	14, // 24: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	12, // 25: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	25, // 26: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	26, // 27: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 28: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	27, // 29: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	28, // 30: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 17: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
+	22, // 18: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	3,  // 19: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	7,  // 20: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	23, // 21: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	24, // 22: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	25, // 23: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	26, // 24: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	14, // 25: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	15, // 26: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	13, // 27: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	27, // 28: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	28, // 29: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 30: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	29, // 31: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	30, // 32: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1626,9 +1739,11 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_RetireCell)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_Refuse)(nil),
+		(*Command_CordonCell)(nil),
+		(*Command_Maintenance)(nil),
 	}
 	file_ledger_ledgerpb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ledger_ledgerpb_command_proto_msgTypes[10].OneofWrappers = []any{
+	file_ledger_ledgerpb_command_proto_msgTypes[11].OneofWrappers = []any{
 		(*ArtifactCommand_Create)(nil),
 		(*ArtifactCommand_Commit)(nil),
 		(*ArtifactCommand_PinUntil)(nil),
@@ -1641,7 +1756,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// InputForm is how a job sees an input.
+type InputForm int32
+
+const (
+	InputForm_INPUT_FORM_AS_STORED InputForm = 0
+	// The artifact is an archive that is unpacked at Input.path.
+	InputForm_INPUT_FORM_DIRECTORY InputForm = 1
+	// The artifact is the job's image, and has no path.
+	InputForm_INPUT_FORM_IMAGE InputForm = 2
+)
+
+// Enum value maps for InputForm.
+var (
+	InputForm_name = map[int32]string{
+		0: "INPUT_FORM_AS_STORED",
+		1: "INPUT_FORM_DIRECTORY",
+		2: "INPUT_FORM_IMAGE",
+	}
+	InputForm_value = map[string]int32{
+		"INPUT_FORM_AS_STORED": 0,
+		"INPUT_FORM_DIRECTORY": 1,
+		"INPUT_FORM_IMAGE":     2,
+	}
+)
+
+func (x InputForm) Enum() *InputForm {
+	p := new(InputForm)
+	*p = x
+	return p
+}
+
+func (x InputForm) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (InputForm) Descriptor() protoreflect.EnumDescriptor {
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[0].Descriptor()
+}
+
+func (InputForm) Type() protoreflect.EnumType {
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[0]
+}
+
+func (x InputForm) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use InputForm.Descriptor instead.
+func (InputForm) EnumDescriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{0}
+}
+
 // Status is the stored lifecycle state. Whether a started job is running or
 // suspended follows from its reservation and the time.
 type Status int32
@@ -82,11 +134,11 @@ func (x Status) String() string {
 }
 
 func (Status) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[0].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
 }
 
 func (Status) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[0]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
 }
 
 func (x Status) Number() protoreflect.EnumNumber {
@@ -95,7 +147,7 @@ func (x Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Status.Descriptor instead.
 func (Status) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
 }
 
 // Reconciliation is a cell's progress after the ledger was restored from a
@@ -135,11 +187,11 @@ func (x Reconciliation) String() string {
 }
 
 func (Reconciliation) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[1].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[2].Descriptor()
 }
 
 func (Reconciliation) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[1]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[2]
 }
 
 func (x Reconciliation) Number() protoreflect.EnumNumber {
@@ -148,7 +200,7 @@ func (x Reconciliation) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reconciliation.Descriptor instead.
 func (Reconciliation) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 // Liveness is the committed consequence of an agent's heartbeats.
@@ -187,11 +239,11 @@ func (x Liveness) String() string {
 }
 
 func (Liveness) Descriptor() protoreflect.EnumDescriptor {
-	return file_ledger_ledgerpb_ledger_proto_enumTypes[2].Descriptor()
+	return file_ledger_ledgerpb_ledger_proto_enumTypes[3].Descriptor()
 }
 
 func (Liveness) Type() protoreflect.EnumType {
-	return &file_ledger_ledgerpb_ledger_proto_enumTypes[2]
+	return &file_ledger_ledgerpb_ledger_proto_enumTypes[3]
 }
 
 func (x Liveness) Number() protoreflect.EnumNumber {
@@ -200,7 +252,7 @@ func (x Liveness) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Liveness.Descriptor instead.
 func (Liveness) EnumDescriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 // Transaction atomically replaces the records that it lists, each at most once.
@@ -636,12 +688,17 @@ func (x *Ciphertext) GetData() []byte {
 	return nil
 }
 
-// Input is an artifact that was pinned at submission.
+// Input is an artifact that was pinned at submission, or the outputs of a task.
 type Input struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Artifact      string                 `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	SizeBytes     int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Artifact  string                 `protobuf:"bytes,1,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	Path      string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	SizeBytes int64                  `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// In place of artifact, a request ID of the same tenant.
+	Task string    `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
+	Form InputForm `protobuf:"varint,5,opt,name=form,proto3,enum=umbra.ledger.InputForm" json:"form,omitempty"`
+	// The ledger id of task, and so of its object, on the same shard.
+	TaskId        uint64 `protobuf:"varint,60,opt,name=task_id,json=taskId,proto3" json:"task_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -697,6 +754,150 @@ func (x *Input) GetSizeBytes() int64 {
 	return 0
 }
 
+func (x *Input) GetTask() string {
+	if x != nil {
+		return x.Task
+	}
+	return ""
+}
+
+func (x *Input) GetForm() InputForm {
+	if x != nil {
+		return x.Form
+	}
+	return InputForm_INPUT_FORM_AS_STORED
+}
+
+func (x *Input) GetTaskId() uint64 {
+	if x != nil {
+		return x.TaskId
+	}
+	return 0
+}
+
+// Usage is what a program's agents have measured, summed over the instances that led to its present state.
+type Usage struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	CpuTime         int64                  `protobuf:"varint,1,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	PeakMemoryBytes int64                  `protobuf:"varint,2,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	// The bytes of inputs that cells have fetched for it.
+	InputBytes    int64 `protobuf:"varint,3,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Usage) GetCpuTime() int64 {
+	if x != nil {
+		return x.CpuTime
+	}
+	return 0
+}
+
+func (x *Usage) GetPeakMemoryBytes() int64 {
+	if x != nil {
+		return x.PeakMemoryBytes
+	}
+	return 0
+}
+
+func (x *Usage) GetInputBytes() int64 {
+	if x != nil {
+		return x.InputBytes
+	}
+	return 0
+}
+
+// Verdict is an approver's answer.
+type Verdict struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Approved      bool                   `protobuf:"varint,1,opt,name=approved,proto3" json:"approved,omitempty"`
+	Approver      string                 `protobuf:"bytes,2,opt,name=approver,proto3" json:"approver,omitempty"`
+	DecidedAt     int64                  `protobuf:"varint,3,opt,name=decided_at,json=decidedAt,proto3" json:"decided_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verdict) Reset() {
+	*x = Verdict{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verdict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verdict) ProtoMessage() {}
+
+func (x *Verdict) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
+func (*Verdict) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Verdict) GetApproved() bool {
+	if x != nil {
+		return x.Approved
+	}
+	return false
+}
+
+func (x *Verdict) GetApprover() string {
+	if x != nil {
+		return x.Approver
+	}
+	return ""
+}
+
+func (x *Verdict) GetDecidedAt() int64 {
+	if x != nil {
+		return x.DecidedAt
+	}
+	return 0
+}
+
 // Segment is a constant reservation over [start, end).
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -710,7 +911,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +923,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +936,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Segment) GetStart() int64 {
@@ -812,13 +1013,15 @@ type Task struct {
 	Restart *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
 	// Nil if the job has never had a recovery point, nor an interval for one.
 	Recovery      *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Usage         *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	Verdict       *Verdict  `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1033,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1046,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1056,6 +1259,20 @@ func (x *Task) GetRecovery() *Recovery {
 	return nil
 }
 
+func (x *Task) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Task) GetVerdict() *Verdict {
+	if x != nil {
+		return x.Verdict
+	}
+	return nil
+}
+
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
 // They save work and commit nothing. A new instance resumes from the last one.
 type Recovery struct {
@@ -1082,7 +1299,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1311,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1324,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -1174,7 +1391,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1403,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1416,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -1255,7 +1472,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1484,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1497,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1400,7 +1617,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1629,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1642,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1467,7 +1684,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1696,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1709,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -1562,7 +1779,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1791,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1804,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -1685,7 +1902,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +1914,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +1927,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1806,14 +2023,16 @@ type Object struct {
 	// The instances that ended without a final checkpoint or result, in order of epoch.
 	UnsavedLogs []*UnsavedLogs `protobuf:"bytes,51,rep,name=unsaved_logs,json=unsavedLogs,proto3" json:"unsaved_logs,omitempty"`
 	// The task has ended without success, and its last state is kept for download.
-	KeepsState    bool `protobuf:"varint,52,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	KeepsState bool `protobuf:"varint,52,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	// The artifact is an archive; see INPUT_FORM_DIRECTORY.
+	IsDirectory   bool `protobuf:"varint,90,opt,name=is_directory,json=isDirectory,proto3" json:"is_directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2044,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2057,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Object) GetId() uint64 {
@@ -1939,6 +2158,13 @@ func (x *Object) GetKeepsState() bool {
 	return false
 }
 
+func (x *Object) GetIsDirectory() bool {
+	if x != nil {
+		return x.IsDirectory
+	}
+	return false
+}
+
 // UnsavedLogs names the only cell with the logs that an instance wrote after its last
 // checkpoint. The cell keeps them for as long as the object names it, as a replica or not.
 type UnsavedLogs struct {
@@ -1953,7 +2179,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2191,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2204,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -2029,7 +2255,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2267,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2280,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replica) GetCell() string {
@@ -2146,13 +2372,19 @@ type Cell struct {
 	DuplicateAgent *DuplicateAgent `protobuf:"bytes,41,opt,name=duplicate_agent,json=duplicateAgent,proto3" json:"duplicate_agent,omitempty"`
 	// The boot_id of the last few agents that another has replaced, oldest first.
 	ReplacedBootIds []uint64 `protobuf:"fixed64,42,rep,packed,name=replaced_boot_ids,json=replacedBootIds,proto3" json:"replaced_boot_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The cell starts no instance. Its instances and copies stay.
+	Cordoned bool `protobuf:"varint,90,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
+	// Ascending, disjoint times in which customers get no power.
+	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,91,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
+	// The first of those has set draining, and its end clears it.
+	DrainsForMaintenance bool `protobuf:"varint,92,opt,name=drains_for_maintenance,json=drainsForMaintenance,proto3" json:"drains_for_maintenance,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2396,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2409,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cell) GetName() string {
@@ -2278,6 +2510,27 @@ func (x *Cell) GetReplacedBootIds() []uint64 {
 	return nil
 }
 
+func (x *Cell) GetCordoned() bool {
+	if x != nil {
+		return x.Cordoned
+	}
+	return false
+}
+
+func (x *Cell) GetMaintenanceWindows() []*MaintenanceWindow {
+	if x != nil {
+		return x.MaintenanceWindows
+	}
+	return nil
+}
+
+func (x *Cell) GetDrainsForMaintenance() bool {
+	if x != nil {
+		return x.DrainsForMaintenance
+	}
+	return false
+}
+
 // Quarantine keeps jobs and copies off a cell that sends heartbeats but does not work.
 type Quarantine struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2291,7 +2544,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2556,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2569,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2351,7 +2604,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2616,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2629,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2389,6 +2642,59 @@ func (x *DuplicateAgent) GetAgent() *Agent {
 func (x *DuplicateAgent) GetDetectedAt() int64 {
 	if x != nil {
 		return x.DetectedAt
+	}
+	return 0
+}
+
+// MaintenanceWindow is the time [start, end).
+type MaintenanceWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           int64                  `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceWindow) Reset() {
+	*x = MaintenanceWindow{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceWindow) ProtoMessage() {}
+
+func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
+func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MaintenanceWindow) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *MaintenanceWindow) GetEnd() int64 {
+	if x != nil {
+		return x.End
 	}
 	return 0
 }
@@ -2410,13 +2716,15 @@ type Agent struct {
 	SensorLost bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
 	// An agent of release 0.1.0 would resume a job from Task.checkpoint in spite of a later point.
 	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
+	ProtocolVersion uint32 `protobuf:"varint,90,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2736,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2749,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Agent) GetAddress() string {
@@ -2500,6 +2808,13 @@ func (x *Agent) GetSupportsRecoveryPoints() bool {
 	return false
 }
 
+func (x *Agent) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // Telemetry is the last publication for a cell, without its forecast.
 type Telemetry struct {
 	state                   protoimpl.MessageState `protogen:"open.v1"`
@@ -2530,7 +2845,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2542,7 +2857,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2555,7 +2870,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -2689,7 +3004,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3016,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3029,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -2770,7 +3085,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3097,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3110,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -2908,7 +3223,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +3235,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +3248,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Quota) GetTenant() string {
@@ -3006,7 +3321,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3333,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3346,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Setting) GetKey() string {
@@ -3069,7 +3384,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3396,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3409,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -3179,17 +3494,30 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"Ciphertext\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"V\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xb0\x01\n" +
 	"\x05Input\x12\x1a\n" +
 	"\bartifact\x18\x01 \x01(\tR\bartifact\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\"[\n" +
+	"size_bytes\x18\x03 \x01(\x03R\tsizeBytes\x12\x12\n" +
+	"\x04task\x18\x04 \x01(\tR\x04task\x12+\n" +
+	"\x04form\x18\x05 \x01(\x0e2\x17.umbra.ledger.InputFormR\x04form\x12\x17\n" +
+	"\atask_id\x18< \x01(\x04R\x06taskId\"o\n" +
+	"\x05Usage\x12\x19\n" +
+	"\bcpu_time\x18\x01 \x01(\x03R\acpuTime\x12*\n" +
+	"\x11peak_memory_bytes\x18\x02 \x01(\x03R\x0fpeakMemoryBytes\x12\x1f\n" +
+	"\vinput_bytes\x18\x03 \x01(\x03R\n" +
+	"inputBytes\"`\n" +
+	"\aVerdict\x12\x1a\n" +
+	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
+	"\bapprover\x18\x02 \x01(\tR\bapprover\x12\x1d\n" +
+	"\n" +
+	"decided_at\x18\x03 \x01(\x03R\tdecidedAt\"[\n" +
 	"\aSegment\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xd2\b\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xae\t\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -3229,7 +3557,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"ownerShard\x12#\n" +
 	"\rstorage_cells\x18# \x03(\tR\fstorageCells\x12/\n" +
 	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x122\n" +
-	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecoveryB\f\n" +
+	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12)\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
+	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdictB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -3306,7 +3636,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\a \x01(\x03R\texpiresAt\x12,\n" +
 	"\x06reason\x18\b \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x06reason\x12%\n" +
-	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\xf2\x03\n" +
+	"\x0egrace_deadline\x18\t \x01(\x03R\rgraceDeadline\"\x95\x04\n" +
 	"\x06Object\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x12\n" +
@@ -3325,7 +3655,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\x12<\n" +
 	"\funsaved_logs\x183 \x03(\v2\x19.umbra.ledger.UnsavedLogsR\vunsavedLogs\x12\x1f\n" +
 	"\vkeeps_state\x184 \x01(\bR\n" +
-	"keepsState\"Y\n" +
+	"keepsState\x12!\n" +
+	"\fis_directory\x18Z \x01(\bR\visDirectory\"Y\n" +
 	"\vUnsavedLogs\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12 \n" +
@@ -3340,7 +3671,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05point\x18< \x01(\v2\x15.umbra.ledger.ContentR\x05point\x12<\n" +
 	"\x0efetching_point\x18= \x01(\v2\x15.umbra.ledger.ContentR\rfetchingPoint\x12\x1d\n" +
 	"\n" +
-	"is_partner\x18> \x01(\bR\tisPartner\"\xf1\x04\n" +
+	"is_partner\x18> \x01(\bR\tisPartner\"\x95\x06\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -3358,7 +3689,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"quarantine\x18( \x01(\v2\x18.umbra.ledger.QuarantineR\n" +
 	"quarantine\x12E\n" +
 	"\x0fduplicate_agent\x18) \x01(\v2\x1c.umbra.ledger.DuplicateAgentR\x0eduplicateAgent\x12*\n" +
-	"\x11replaced_boot_ids\x18* \x03(\x06R\x0freplacedBootIds\"b\n" +
+	"\x11replaced_boot_ids\x18* \x03(\x06R\x0freplacedBootIds\x12\x1a\n" +
+	"\bcordoned\x18Z \x01(\bR\bcordoned\x12P\n" +
+	"\x13maintenance_windows\x18[ \x03(\v2\x1f.umbra.ledger.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
+	"\x16drains_for_maintenance\x18\\ \x01(\bR\x14drainsForMaintenance\"b\n" +
 	"\n" +
 	"Quarantine\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x1d\n" +
@@ -3369,7 +3703,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eDuplicateAgent\x12)\n" +
 	"\x05agent\x18\x01 \x01(\v2\x13.umbra.ledger.AgentR\x05agent\x12\x1f\n" +
 	"\vdetected_at\x18\x02 \x01(\x03R\n" +
-	"detectedAt\"\xa1\x02\n" +
+	"detectedAt\";\n" +
+	"\x11MaintenanceWindow\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xcc\x02\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -3379,7 +3716,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
 	"sensorLost\x128\n" +
-	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\"\xeb\x04\n" +
+	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
+	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\"\xeb\x04\n" +
 	"\tTelemetry\x123\n" +
 	"\x15publisher_incarnation\x18\x01 \x01(\x04R\x14publisherIncarnation\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -3444,7 +3782,11 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x16\n" +
 	"\x06action\x18\x02 \x01(\tR\x06action\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\tR\x06target\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\x06R\x06callId*\xb2\x01\n" +
+	"\acall_id\x18\x04 \x01(\x06R\x06callId*U\n" +
+	"\tInputForm\x12\x18\n" +
+	"\x14INPUT_FORM_AS_STORED\x10\x00\x12\x18\n" +
+	"\x14INPUT_FORM_DIRECTORY\x10\x01\x12\x14\n" +
+	"\x10INPUT_FORM_IMAGE\x10\x02*\xb2\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATUS_PENDING\x10\x01\x12\x12\n" +
@@ -3475,101 +3817,109 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_ledgerpb_ledger_proto_rawDescData
 }
 
-var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
-	(Status)(0),            // 0: umbra.ledger.Status
-	(Reconciliation)(0),    // 1: umbra.ledger.Reconciliation
-	(Liveness)(0),          // 2: umbra.ledger.Liveness
-	(*Transaction)(nil),    // 3: umbra.ledger.Transaction
-	(*Spec)(nil),           // 4: umbra.ledger.Spec
-	(*Ciphertext)(nil),     // 5: umbra.ledger.Ciphertext
-	(*Input)(nil),          // 6: umbra.ledger.Input
-	(*Segment)(nil),        // 7: umbra.ledger.Segment
-	(*Task)(nil),           // 8: umbra.ledger.Task
-	(*Recovery)(nil),       // 9: umbra.ledger.Recovery
-	(*Restart)(nil),        // 10: umbra.ledger.Restart
-	(*Decision)(nil),       // 11: umbra.ledger.Decision
-	(*DecisionChange)(nil), // 12: umbra.ledger.DecisionChange
-	(*Content)(nil),        // 13: umbra.ledger.Content
-	(*Checkpoint)(nil),     // 14: umbra.ledger.Checkpoint
-	(*Move)(nil),           // 15: umbra.ledger.Move
-	(*Object)(nil),         // 16: umbra.ledger.Object
-	(*UnsavedLogs)(nil),    // 17: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),        // 18: umbra.ledger.Replica
-	(*Cell)(nil),           // 19: umbra.ledger.Cell
-	(*Quarantine)(nil),     // 20: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil), // 21: umbra.ledger.DuplicateAgent
-	(*Agent)(nil),          // 22: umbra.ledger.Agent
-	(*Telemetry)(nil),      // 23: umbra.ledger.Telemetry
-	(*LimitStep)(nil),      // 24: umbra.ledger.LimitStep
-	(*Policy)(nil),         // 25: umbra.ledger.Policy
-	(*Quota)(nil),          // 26: umbra.ledger.Quota
-	(*Setting)(nil),        // 27: umbra.ledger.Setting
-	(*AuditRecord)(nil),    // 28: umbra.ledger.AuditRecord
-	nil,                    // 29: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),       // 30: umbra.v1.Priority
-	(*v1.ExecJob)(nil),     // 31: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0), // 32: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),        // 33: umbra.v1.Outcome
-	(v1.ReasonCode)(0),     // 34: umbra.v1.ReasonCode
-	(v1.Resource)(0),       // 35: umbra.v1.Resource
-	(v1.ChangeKind)(0),     // 36: umbra.v1.ChangeKind
-	(*v1.Output)(nil),      // 37: umbra.v1.Output
+	(InputForm)(0),            // 0: umbra.ledger.InputForm
+	(Status)(0),               // 1: umbra.ledger.Status
+	(Reconciliation)(0),       // 2: umbra.ledger.Reconciliation
+	(Liveness)(0),             // 3: umbra.ledger.Liveness
+	(*Transaction)(nil),       // 4: umbra.ledger.Transaction
+	(*Spec)(nil),              // 5: umbra.ledger.Spec
+	(*Ciphertext)(nil),        // 6: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 7: umbra.ledger.Input
+	(*Usage)(nil),             // 8: umbra.ledger.Usage
+	(*Verdict)(nil),           // 9: umbra.ledger.Verdict
+	(*Segment)(nil),           // 10: umbra.ledger.Segment
+	(*Task)(nil),              // 11: umbra.ledger.Task
+	(*Recovery)(nil),          // 12: umbra.ledger.Recovery
+	(*Restart)(nil),           // 13: umbra.ledger.Restart
+	(*Decision)(nil),          // 14: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 15: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 16: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 17: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 18: umbra.ledger.Move
+	(*Object)(nil),            // 19: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 20: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 21: umbra.ledger.Replica
+	(*Cell)(nil),              // 22: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 23: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 24: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 25: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 26: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 27: umbra.ledger.Telemetry
+	(*LimitStep)(nil),         // 28: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 29: umbra.ledger.Policy
+	(*Quota)(nil),             // 30: umbra.ledger.Quota
+	(*Setting)(nil),           // 31: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 32: umbra.ledger.AuditRecord
+	nil,                       // 33: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 34: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 35: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 36: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),           // 37: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 38: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 39: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 40: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 41: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	8,  // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	19, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	16, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	26, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	27, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	25, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	28, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	30, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	29, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	6,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	31, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	32, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	5,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	4,  // 13: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	0,  // 14: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	11, // 15: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	7,  // 16: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	14, // 17: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	15, // 18: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	10, // 19: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	9,  // 20: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	14, // 21: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	13, // 22: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	33, // 23: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	34, // 24: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	35, // 25: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	12, // 26: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	36, // 27: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	13, // 28: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	37, // 29: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	7,  // 30: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	34, // 31: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	13, // 32: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	18, // 33: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	17, // 34: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	13, // 35: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	13, // 36: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	22, // 37: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	2,  // 38: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	23, // 39: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	24, // 40: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	1,  // 41: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	20, // 42: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	21, // 43: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	22, // 44: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	26, // 45: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	26, // 46: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	11, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	22, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	19, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	30, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	31, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	29, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	32, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	34, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	33, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	7,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	35, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	36, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	6,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	0,  // 13: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 14: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 15: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	14, // 16: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	10, // 17: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	17, // 18: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	18, // 19: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	13, // 20: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	12, // 21: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	8,  // 22: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	9,  // 23: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	17, // 24: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	16, // 25: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	37, // 26: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	38, // 27: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	39, // 28: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	15, // 29: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	40, // 30: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	16, // 31: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	41, // 32: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	10, // 33: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	38, // 34: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	16, // 35: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	21, // 36: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	20, // 37: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	16, // 38: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	16, // 39: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	26, // 40: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 41: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	27, // 42: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	28, // 43: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 44: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	23, // 45: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	24, // 46: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	25, // 47: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	26, // 48: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	30, // 49: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	30, // 50: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -3577,14 +3927,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   27,
+			NumEnums:      4,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -576,8 +576,10 @@ type CheckpointReport struct {
 	TransferredBytes int64 `protobuf:"varint,5,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// Asks only to record a recovery point. A handoff becomes one if its chain is too short for an acknowledgement.
 	IsRecoveryPoint bool `protobuf:"varint,60,opt,name=is_recovery_point,json=isRecoveryPoint,proto3" json:"is_recovery_point,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, it replaces Task.usage.
+	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointReport) Reset() {
@@ -652,6 +654,13 @@ func (x *CheckpointReport) GetIsRecoveryPoint() bool {
 	return false
 }
 
+func (x *CheckpointReport) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 // ExitReport states that an instance has ended.
 type ExitReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -668,8 +677,10 @@ type ExitReport struct {
 	Interrupted bool `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Why the cell may have caused a failure. The planner may then restart the job elsewhere without counting an attempt.
 	SuspectedCellFault string `protobuf:"bytes,40,opt,name=suspected_cell_fault,json=suspectedCellFault,proto3" json:"suspected_cell_fault,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// If set, it replaces Task.usage.
+	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExitReport) Reset() {
@@ -763,6 +774,13 @@ func (x *ExitReport) GetSuspectedCellFault() string {
 		return x.SuspectedCellFault
 	}
 	return ""
+}
+
+func (x *ExitReport) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 // MoveFailureReport asks to abort a move attempt.
@@ -1123,7 +1141,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"3\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xaf\x02\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\"\xda\x02\n" +
 	"\x10CheckpointReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x128\n" +
 	"\n" +
@@ -1132,7 +1150,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\breceipts\x18\x03 \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12!\n" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
-	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\"\xea\x02\n" +
+	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x95\x03\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -1143,7 +1162,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\v2\x18.umbra.ledger.CheckpointR\x06result\x121\n" +
 	"\breceipts\x18\a \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12 \n" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x120\n" +
-	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\"\x8b\x01\n" +
+	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12)\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x8b\x01\n" +
 	"\x11MoveFailureReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
 	"\fmove_attempt\x18\x02 \x01(\x04R\vmoveAttempt\x12\x1f\n" +
@@ -1202,6 +1222,7 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*StoredVersion)(nil),        // 13: umbra.ledger.StoredVersion
 	(*Agent)(nil),                // 14: umbra.ledger.Agent
 	(*Checkpoint)(nil),           // 15: umbra.ledger.Checkpoint
+	(*Usage)(nil),                // 16: umbra.ledger.Usage
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	14, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -1219,17 +1240,19 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 12: umbra.ledger.CheckpointReport.instance:type_name -> umbra.ledger.Instance
 	15, // 13: umbra.ledger.CheckpointReport.checkpoint:type_name -> umbra.ledger.Checkpoint
 	6,  // 14: umbra.ledger.CheckpointReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 15: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
-	15, // 16: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
-	6,  // 17: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	1,  // 18: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	13, // 19: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	15, // 20: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 15: umbra.ledger.CheckpointReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 16: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
+	15, // 17: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
+	6,  // 18: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
+	16, // 19: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 20: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	13, // 21: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	15, // 22: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

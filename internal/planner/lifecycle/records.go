@@ -40,6 +40,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.FinishedAt = task.FinishedAt
 	next.ExitCode = task.ExitCode
 	next.Failure = task.Failure
+	next.Usage, next.Verdict = task.Usage, task.Verdict
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells
@@ -54,6 +55,7 @@ func CopyCell(cell *ledgerpb.Cell) *ledgerpb.Cell {
 		Incarnation: cell.Incarnation, Draining: cell.Draining, Telemetry: cell.Telemetry,
 		Limits: cell.Limits, TelemetryStale: cell.TelemetryStale, Deleted: cell.Deleted,
 		Reconciliation: cell.Reconciliation, Quarantine: cell.Quarantine,
+		Cordoned: cell.Cordoned, MaintenanceWindows: cell.MaintenanceWindows, DrainsForMaintenance: cell.DrainsForMaintenance,
 		DuplicateAgent: cell.DuplicateAgent, ReplacedBootIds: cell.ReplacedBootIds,
 	}
 }

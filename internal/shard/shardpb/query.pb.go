@@ -54,6 +54,7 @@ type Query struct {
 	//	*Query_SlotRequests
 	//	*Query_ShortTenants
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
+	IncludeJobs   bool         `protobuf:"varint,90,opt,name=include_jobs,json=includeJobs,proto3" json:"include_jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +268,13 @@ func (x *Query) GetShortTenants() bool {
 		if x, ok := x.Kind.(*Query_ShortTenants); ok {
 			return x.ShortTenants
 		}
+	}
+	return false
+}
+
+func (x *Query) GetIncludeJobs() bool {
+	if x != nil {
+		return x.IncludeJobs
 	}
 	return false
 }
@@ -745,6 +753,10 @@ type CellSummary struct {
 	ReservedStorage  int64  `protobuf:"varint,6,opt,name=reserved_storage,json=reservedStorage,proto3" json:"reserved_storage,omitempty"`
 	ReservedMemory   int64  `protobuf:"varint,7,opt,name=reserved_memory,json=reservedMemory,proto3" json:"reserved_memory,omitempty"`
 	MissingCopyCount uint32 `protobuf:"varint,8,opt,name=missing_copy_count,json=missingCopyCount,proto3" json:"missing_copy_count,omitempty"`
+	// As in umbra.v1.Cell, with work in microjoules. A list sets them only with Query.include_jobs.
+	SlowedJobCount   uint32 `protobuf:"varint,90,opt,name=slowed_job_count,json=slowedJobCount,proto3" json:"slowed_job_count,omitempty"`
+	CellRiskWork     int64  `protobuf:"varint,91,opt,name=cell_risk_work,json=cellRiskWork,proto3" json:"cell_risk_work,omitempty"`
+	PlatformRiskWork int64  `protobuf:"varint,92,opt,name=platform_risk_work,json=platformRiskWork,proto3" json:"platform_risk_work,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -831,6 +843,27 @@ func (x *CellSummary) GetReservedMemory() int64 {
 func (x *CellSummary) GetMissingCopyCount() uint32 {
 	if x != nil {
 		return x.MissingCopyCount
+	}
+	return 0
+}
+
+func (x *CellSummary) GetSlowedJobCount() uint32 {
+	if x != nil {
+		return x.SlowedJobCount
+	}
+	return 0
+}
+
+func (x *CellSummary) GetCellRiskWork() int64 {
+	if x != nil {
+		return x.CellRiskWork
+	}
+	return 0
+}
+
+func (x *CellSummary) GetPlatformRiskWork() int64 {
+	if x != nil {
+		return x.PlatformRiskWork
 	}
 	return 0
 }
@@ -1042,7 +1075,7 @@ var File_shard_shardpb_query_proto protoreflect.FileDescriptor
 
 const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\n" +
-	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xda\x05\n" +
+	"\x19shard/shardpb/query.proto\x12\vumbra.shard\x1a\x1dledger/ledgerpb/command.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x19store/storepb/store.proto\"\xfd\x05\n" +
 	"\x05Query\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
@@ -1066,7 +1099,8 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"\aaccount\x18\x11 \x01(\tH\x00R\aaccount\x123\n" +
 	"\brequests\x18\x12 \x01(\v2\x15.umbra.shard.TaskKeysH\x00R\brequests\x12;\n" +
 	"\rslot_requests\x18\x13 \x01(\v2\x14.umbra.shard.SlotSetH\x00R\fslotRequests\x12%\n" +
-	"\rshort_tenants\x18\x1e \x01(\bH\x00R\fshortTenantsB\x06\n" +
+	"\rshort_tenants\x18\x1e \x01(\bH\x00R\fshortTenants\x12!\n" +
+	"\finclude_jobs\x18Z \x01(\bR\vincludeJobsB\x06\n" +
 	"\x04kind\"5\n" +
 	"\bTaskKeys\x12)\n" +
 	"\x04keys\x18\x01 \x03(\v2\x15.umbra.ledger.TaskKeyR\x04keys\"&\n" +
@@ -1095,7 +1129,7 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"slot_fence\x18\x0f \x01(\x04R\tslotFence\x12 \n" +
 	"\vreconciling\x18\x10 \x01(\bR\vreconciling\x120\n" +
 	"\x14has_schedulable_cell\x18\x11 \x01(\bR\x12hasSchedulableCell\x12#\n" +
-	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xd1\x02\n" +
+	"\rshort_tenants\x18\x1e \x03(\tR\fshortTenants\"\xcf\x03\n" +
 	"\vCellSummary\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.umbra.ledger.CellR\x06record\x125\n" +
 	"\btimeline\x18\x02 \x03(\v2\x19.umbra.shard.TimelineStepR\btimeline\x12\x1b\n" +
@@ -1105,7 +1139,10 @@ const file_shard_shardpb_query_proto_rawDesc = "" +
 	"move_count\x18\x05 \x01(\rR\tmoveCount\x12)\n" +
 	"\x10reserved_storage\x18\x06 \x01(\x03R\x0freservedStorage\x12'\n" +
 	"\x0freserved_memory\x18\a \x01(\x03R\x0ereservedMemory\x12,\n" +
-	"\x12missing_copy_count\x18\b \x01(\rR\x10missingCopyCount\"\xb0\x01\n" +
+	"\x12missing_copy_count\x18\b \x01(\rR\x10missingCopyCount\x12(\n" +
+	"\x10slowed_job_count\x18Z \x01(\rR\x0eslowedJobCount\x12$\n" +
+	"\x0ecell_risk_work\x18[ \x01(\x03R\fcellRiskWork\x12,\n" +
+	"\x12platform_risk_work\x18\\ \x01(\x03R\x10platformRiskWork\"\xb0\x01\n" +
 	"\fTimelineStep\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1f\n" +
 	"\vpower_limit\x18\x02 \x01(\x03R\n" +

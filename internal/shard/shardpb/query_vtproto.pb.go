@@ -60,6 +60,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IncludeJobs {
+		i--
+		if m.IncludeJobs {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.PageToken) > 0 {
 		i -= len(m.PageToken)
 		copy(dAtA[i:], m.PageToken)
@@ -949,6 +961,27 @@ func (m *CellSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PlatformRiskWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PlatformRiskWork))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.CellRiskWork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellRiskWork))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.SlowedJobCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowedJobCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MissingCopyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingCopyCount))
 		i--
@@ -1231,6 +1264,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.IncludeJobs {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1701,6 +1737,15 @@ func (m *CellSummary) SizeVT() (n int) {
 	}
 	if m.MissingCopyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingCopyCount))
+	}
+	if m.SlowedJobCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowedJobCount))
+	}
+	if m.CellRiskWork != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CellRiskWork))
+	}
+	if m.PlatformRiskWork != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PlatformRiskWork))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2499,6 +2544,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Kind = &Query_ShortTenants{ShortTenants: b}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeJobs", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeJobs = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3741,6 +3806,63 @@ func (m *CellSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MissingCopyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowedJobCount", wireType)
+			}
+			m.SlowedJobCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowedJobCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CellRiskWork", wireType)
+			}
+			m.CellRiskWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CellRiskWork |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 92:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PlatformRiskWork", wireType)
+			}
+			m.PlatformRiskWork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PlatformRiskWork |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

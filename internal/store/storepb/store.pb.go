@@ -217,9 +217,12 @@ type Usage struct {
 	// Storage that the tenant's objects reserve now, counting one copy of each.
 	StorageBytes int64 `protobuf:"varint,8,opt,name=storage_bytes,json=storageBytes,proto3" json:"storage_bytes,omitempty"`
 	// The finished tasks and pointers that may still be retained, oldest first.
-	History       []*HistoryPeriod `protobuf:"bytes,9,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History []*HistoryPeriod `protobuf:"bytes,9,rep,name=history,proto3" json:"history,omitempty"`
+	// Milliseconds of measured CPU time, and the highest memory of one task.
+	CpuTime         int64 `protobuf:"varint,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
+	PeakMemoryBytes int64 `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
@@ -313,6 +316,20 @@ func (x *Usage) GetHistory() []*HistoryPeriod {
 		return x.History
 	}
 	return nil
+}
+
+func (x *Usage) GetCpuTime() int64 {
+	if x != nil {
+		return x.CpuTime
+	}
+	return 0
+}
+
+func (x *Usage) GetPeakMemoryBytes() int64 {
+	if x != nil {
+		return x.PeakMemoryBytes
+	}
+	return 0
 }
 
 // HistoryPeriod is the estimated size, before compression, of the tasks that finished in [start, start + duration].
@@ -439,17 +456,18 @@ func (x *AuditEntry) GetRecord() *ledgerpb.AuditRecord {
 
 // TaskFilter selects the tasks that match every field that is set. It never selects a pointer.
 type TaskFilter struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Statuses        []ledgerpb.Status      `protobuf:"varint,2,rep,packed,name=statuses,proto3,enum=umbra.ledger.Status" json:"statuses,omitempty"`
-	Outcomes        []v1.Outcome           `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
-	Labels          map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Cell            string                 `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
-	RequestIds      []string               `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
-	RequestIdPrefix string                 `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
-	HasInputs       bool                   `protobuf:"varint,8,opt,name=has_inputs,json=hasInputs,proto3" json:"has_inputs,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Tenant             string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Statuses           []ledgerpb.Status      `protobuf:"varint,2,rep,packed,name=statuses,proto3,enum=umbra.ledger.Status" json:"statuses,omitempty"`
+	Outcomes           []v1.Outcome           `protobuf:"varint,3,rep,packed,name=outcomes,proto3,enum=umbra.v1.Outcome" json:"outcomes,omitempty"`
+	Labels             map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Cell               string                 `protobuf:"bytes,5,opt,name=cell,proto3" json:"cell,omitempty"`
+	RequestIds         []string               `protobuf:"bytes,6,rep,name=request_ids,json=requestIds,proto3" json:"request_ids,omitempty"`
+	RequestIdPrefix    string                 `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	HasInputs          bool                   `protobuf:"varint,8,opt,name=has_inputs,json=hasInputs,proto3" json:"has_inputs,omitempty"`
+	RequestIdSubstring string                 `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
@@ -538,6 +556,13 @@ func (x *TaskFilter) GetHasInputs() bool {
 	return false
 }
 
+func (x *TaskFilter) GetRequestIdSubstring() string {
+	if x != nil {
+		return x.RequestIdSubstring
+	}
+	return ""
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -557,7 +582,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"feed_floor\x18\x06 \x01(\x04R\tfeedFloor\x12*\n" +
 	"\x11feed_segment_ends\x18\a \x03(\x04R\x0ffeedSegmentEnds\x12,\n" +
 	"\x12feed_segment_bytes\x18\b \x01(\x03R\x10feedSegmentBytes\x12&\n" +
-	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xe8\x02\n" +
+	"\x0fflushed_task_id\x18\t \x01(\x04R\rflushedTaskId\"\xaf\x03\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fsucceeded_tasks\x18\x02 \x01(\x03R\x0esucceededTasks\x12!\n" +
@@ -567,7 +592,9 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\renergy_joules\x18\x06 \x01(\x01R\fenergyJoules\x12+\n" +
 	"\x11transferred_bytes\x18\a \x01(\x03R\x10transferredBytes\x12#\n" +
 	"\rstorage_bytes\x18\b \x01(\x03R\fstorageBytes\x124\n" +
-	"\ahistory\x18\t \x03(\v2\x1a.umbra.store.HistoryPeriodR\ahistory\"W\n" +
+	"\ahistory\x18\t \x03(\v2\x1a.umbra.store.HistoryPeriodR\ahistory\x12\x19\n" +
+	"\bcpu_time\x18Z \x01(\x03R\acpuTime\x12*\n" +
+	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\"W\n" +
 	"\rHistoryPeriod\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x1a\n" +
 	"\bduration\x18\x02 \x01(\x03R\bduration\x12\x14\n" +
@@ -576,7 +603,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xfd\x02\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xaf\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -588,7 +615,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"requestIds\x12*\n" +
 	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x12\x1d\n" +
 	"\n" +
-	"has_inputs\x18\b \x01(\bR\thasInputs\x1a9\n" +
+	"has_inputs\x18\b \x01(\bR\thasInputs\x120\n" +
+	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"
