@@ -16,7 +16,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
-	"github.com/kobalt-orbital/umbra/internal/fault"
 )
 
 type agentFlags struct {
@@ -52,7 +51,7 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
 	addLogLevelFlag(command, &options.logLevel)
 	flags.BoolVar(&config.HasSessionPerCell, "session-per-cell", false, "connect each cell by itself, to load the servers as one process a cell would")
-	flags.StringVar(&options.faultSocket, "fault-socket", "", "`path` of a socket through which tests inject faults")
+	addFaultSocketFlag(command, &options.faultSocket)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {
 			return newUsageError("--credentials-dir, --data-dir and --hardware are required")
@@ -68,7 +67,8 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 	if config.Credentials, err = pki.LoadCredentials(options.credentialsDirectory); err != nil {
 		return err
 	}
-	injector, err := fault.Listen(options.faultSocket)
+	registry := prometheus.NewRegistry()
+	injector, err := openFaultSocket(options.faultSocket, config.Logger, registry)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,6 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 		if err != nil {
 			return err
 		}
-		registry := prometheus.NewRegistry()
 		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 		config.Metrics = registry
 		server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadHeaderTimeout: 10 * time.Second}

@@ -5,9 +5,9 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/kobalt-orbital/umbra/internal/fault"
 	"github.com/kobalt-orbital/umbra/internal/server"
 	"github.com/kobalt-orbital/umbra/internal/server/gctune"
 )
@@ -32,7 +32,8 @@ JSON lines on standard error.`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
-			injector, err := fault.Listen(faultSocket)
+			config.Metrics = prometheus.NewRegistry()
+			injector, err := openFaultSocket(faultSocket, config.Logger, config.Metrics)
 			if err != nil {
 				return err
 			}
@@ -53,7 +54,7 @@ JSON lines on standard error.`,
 	flags := command.Flags()
 	flags.StringVar(&config.ListenAddress, "listen", "", "`host:port` to listen on (default: the server's address in the cluster)")
 	flags.Var(newBytesValue(&config.FeedBytes), "watch-history", "size of each shard's past commits from which a watch can resume (default: 512MiB)")
-	flags.StringVar(&faultSocket, "fault-socket", "", "`path` of a Unix socket through which tests inject faults")
+	addFaultSocketFlag(command, &faultSocket)
 	addLogLevelFlag(command, &logLevel)
 	return command
 }

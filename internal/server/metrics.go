@@ -31,7 +31,7 @@ type metrics struct {
 }
 
 func newMetrics(s *Server) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
+	m := &metrics{registry: s.config.Metrics}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), stateCollector{s})
 	factory := promauto.With(m.registry)
 	m.failures = factory.NewCounterVec(prometheus.CounterOpts{Name: "umbra_api_failures_total", Help: "Calls and streams that ended with an error."}, []string{"method", "code"})

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -63,12 +64,15 @@ type Config struct {
 	Listen func(network, address string) (net.Listener, error)
 	Now    func() time.Time
 	FS     vfs.FS
+	// Metrics, if set, gets the server's metrics, and is served at /metrics.
+	Metrics *prometheus.Registry
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }
 
 func (c *Config) setDefaults() {
 	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Metrics = cmp.Or(c.Metrics, prometheus.NewRegistry())
 	if c.Dial == nil {
 		c.Dial = new(net.Dialer).DialContext
 	}
