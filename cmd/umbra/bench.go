@@ -76,6 +76,7 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.Var(newDurationValue(&options.RetryDelay), "retry-delay", "wait before a refused streamed request is sent again")
 	flags.IntVar(&options.MaxOutstanding, "max-outstanding", load.DefaultMaxOutstanding, "skip due requests while this many have no answer")
 	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
+	flags.StringVar(&options.OwnTenant, "as-tenant", "", "submit everything with a new token of this `tenant`; requires --checked-rate 0")
 	flags.Var(newFractionValue(&options.PinnedShare), "pinned", "share of the tasks that name one platform")
 	flags.Var(newWattsValue(&options.MeanPowerWatts), "job-power", "mean power of a job")
 	flags.Var(newDurationValue(&options.MeanDuration), "job-duration", "mean duration of a job")

@@ -34,6 +34,8 @@ type Options struct {
 	Protocol Protocol
 	// ConnectionCount is the number of clients, each with its own connections.
 	ConnectionCount int
+	// OwnTenant, if set, submits every request with a token of its own, instead of the operator for many tenants.
+	OwnTenant string
 	// RetryDelay precedes the resending of a streamed request that was refused.
 	RetryDelay time.Duration
 	// WaitingCount tasks that start hours later are submitted first, at the first rate.
@@ -80,6 +82,8 @@ type run struct {
 	Options
 	cluster  *devcluster.Cluster
 	operator *client.Client
+	// token is that of the submissions.
+	token string
 	// check is nil if nothing is checked.
 	check *check
 }
@@ -116,6 +120,9 @@ func (o Options) validate() error {
 	}
 	if o.Retention > 0 && o.CheckedRate > 0 {
 		return errors.New("the check lists every sampled task at the end, so a run with a retention needs a checked rate of 0")
+	}
+	if o.OwnTenant != "" && o.CheckedRate > 0 {
+		return errors.New("the check samples into a tenant of its own, so a run as one tenant needs a checked rate of 0")
 	}
 	for _, o.Rate = range o.Rates {
 		if err := o.Validate(); err != nil {
@@ -183,6 +190,14 @@ func (r *run) describeCluster() string {
 }
 
 func (r *run) prepareCluster(ctx context.Context) error {
+	r.token = r.cluster.Config.SelectToken("")
+	if r.OwnTenant != "" {
+		created, err := r.operator.Tokens.CreateToken(ctx, &umbrav1.CreateTokenRequest{Role: umbrav1.Role_ROLE_TENANT, Tenant: r.OwnTenant})
+		if err != nil {
+			return fmt.Errorf("create a token for tenant %q: %w", r.OwnTenant, err)
+		}
+		r.token = created.Token
+	}
 	if r.Retention > 0 {
 		policy := &umbrav1.Policy{TaskRetention: durationpb.New(r.Retention)}
 		if _, err := r.operator.Policy.UpdatePolicy(ctx, &umbrav1.UpdatePolicyRequest{Policy: policy}); err != nil {

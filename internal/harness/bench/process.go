@@ -105,7 +105,7 @@ func (r *run) saveProfiles(ctx context.Context) error {
 				if kind == "heap" {
 					wait.Sleep(ctx, r.ProfileDuration)
 				}
-				profile, err := r.callHTTP(ctx, httpClient, http.MethodGet, endpoint+"/debug/pprof/"+path, nil)
+				profile, err := callHTTP(ctx, httpClient, r.cluster.Config.SelectToken(""), http.MethodGet, endpoint+"/debug/pprof/"+path, nil)
 				if err != nil {
 					return err
 				}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -47,7 +48,7 @@ func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender,
 	checkedShare := r.CheckedRate / phase.Rate
 	var senders []load.Sender
 	for index := range r.ConnectionCount {
-		connection, err := client.New(r.cluster.Config, client.Options{})
+		connection, err := client.New(r.cluster.Config, client.Options{Token: r.token})
 		if err != nil {
 			return nil, err
 		}
@@ -59,6 +60,7 @@ func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender,
 		senders = append(senders, func(requests []*load.Request, recorder *load.Recorder) {
 			submissions, blocks := make([]submission, len(requests)), make([]requestBlock, len(requests))
 			for index, request := range requests {
+				request.Tenant = cmp.Or(r.OwnTenant, request.Tenant)
 				submissions[index] = submission{request, blocks[index].makeMessage(request)}
 				if rand.Float64() < checkedShare {
 					r.check.beginCall(submissions[index])
@@ -207,7 +209,7 @@ func (r *run) submitJSON(ctx context.Context, httpClient *http.Client, url strin
 	if err != nil {
 		return nil, err
 	}
-	if body, err = r.callHTTP(ctx, httpClient, http.MethodPost, url, body); err != nil {
+	if body, err = callHTTP(ctx, httpClient, r.token, http.MethodPost, url, body); err != nil {
 		return nil, err
 	}
 	response := &umbrav1.SubmitTaskResponse{}
@@ -215,13 +217,13 @@ func (r *run) submitJSON(ctx context.Context, httpClient *http.Client, url strin
 }
 
 // callHTTP returns the body of a successful response.
-func (r *run) callHTTP(ctx context.Context, httpClient *http.Client, method, url string, body []byte) ([]byte, error) {
+func callHTTP(ctx context.Context, httpClient *http.Client, token, method, url string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Authorization", "Bearer "+r.cluster.Config.SelectToken(""))
+	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := httpClient.Do(request)
 	if err != nil {
 		return nil, err
