@@ -23,6 +23,10 @@ const (
 	LogDirectoryName = "logs"
 )
 
+// ImageDirectoryName is the subdirectory of Job.StateDirectory with the image of a job
+// in process mode. Only Instance.Pause changes it, so it may be read after Instance.Resume.
+const ImageDirectoryName = "image"
+
 // ErrJobFailed marks an error of Instance.Pause that fails the job's attempt.
 // The agent retries after any other.
 var ErrJobFailed = errors.New("job failed")
@@ -96,6 +100,8 @@ type Exit struct {
 	// Interrupted is set if the instance ends through no fault of the job. It has
 	// no result and costs no attempt, and the job resumes from its last checkpoint.
 	Interrupted bool
+	// EngineFault, with Interrupted, says why the instance could not continue in process mode.
+	EngineFault *ledgerpb.EngineFault
 }
 
 // Instance is one execution of a job. It runs while its power share is positive
@@ -130,6 +136,13 @@ type Cooperating interface {
 	SendStopSignal()
 }
 
+// Imaging is a [Cooperating] instance that may run in process mode.
+type Imaging interface {
+	// DescribeImage returns the image that the last Pause left in a consistent state, or nil.
+	// If that Pause could not save one, failure says why.
+	DescribeImage() (image *ledgerpb.Image, failure string)
+}
+
 // Usage is what one instance has used of its host.
 type Usage struct {
 	// Age is the time from the start of the instance to this measurement.
@@ -138,6 +151,8 @@ type Usage struct {
 	CPUTime time.Duration
 	// PeakMemoryBytes is the highest sample of the memory that the task's memory_bytes bounds.
 	PeakMemoryBytes int64
+	// EngineTime is the part of CPUTime that the kernel of process mode has taken.
+	EngineTime time.Duration
 }
 
 // Metered is an [Instance] whose draw depends on what its job does. Its methods

@@ -128,6 +128,10 @@ type Cell struct {
 	PublicationSequence  uint64 `protobuf:"varint,23,opt,name=publication_sequence,json=publicationSequence,proto3" json:"publication_sequence,omitempty"`
 	// Why the cell's agent refuses exec jobs; empty if it runs them.
 	ExecUnavailable string `protobuf:"bytes,24,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
+	// The engine with which the cell runs jobs in process mode, and a digest of its system directories.
+	ProcessEngine string `protobuf:"bytes,70,opt,name=process_engine,json=processEngine,proto3" json:"process_engine,omitempty"`
+	// Why the cell runs no job in process mode; empty if it does.
+	ProcessUnavailable string `protobuf:"bytes,71,opt,name=process_unavailable,json=processUnavailable,proto3" json:"process_unavailable,omitempty"`
 	// True while the cell's agent has no sensor. The cell gets no new work, and its
 	// jobs are suspended and move to any cell that has room.
 	SensorLost bool `protobuf:"varint,25,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
@@ -349,6 +353,20 @@ func (x *Cell) GetPublicationSequence() uint64 {
 func (x *Cell) GetExecUnavailable() string {
 	if x != nil {
 		return x.ExecUnavailable
+	}
+	return ""
+}
+
+func (x *Cell) GetProcessEngine() string {
+	if x != nil {
+		return x.ProcessEngine
+	}
+	return ""
+}
+
+func (x *Cell) GetProcessUnavailable() string {
+	if x != nil {
+		return x.ProcessUnavailable
 	}
 	return ""
 }
@@ -1275,7 +1293,7 @@ var File_umbra_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xfc\v\n" +
+	"\x14umbra/v1/fleet.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd4\f\n" +
 	"\x04Cell\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12)\n" +
@@ -1304,7 +1322,9 @@ const file_umbra_v1_fleet_proto_rawDesc = "" +
 	"\x0edrain_blockers\x18\x15 \x03(\tR\rdrainBlockers\x123\n" +
 	"\x15publisher_incarnation\x18\x16 \x01(\x04R\x14publisherIncarnation\x121\n" +
 	"\x14publication_sequence\x18\x17 \x01(\x04R\x13publicationSequence\x12)\n" +
-	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
+	"\x10exec_unavailable\x18\x18 \x01(\tR\x0fexecUnavailable\x12%\n" +
+	"\x0eprocess_engine\x18F \x01(\tR\rprocessEngine\x12/\n" +
+	"\x13process_unavailable\x18G \x01(\tR\x12processUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\x19 \x01(\bR\n" +
 	"sensorLost\x12,\n" +
 	"\x12missing_copy_count\x18\x1a \x01(\rR\x10missingCopyCount\x12+\n" +

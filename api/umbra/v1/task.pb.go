@@ -455,6 +455,8 @@ const (
 	CheckpointMode_CHECKPOINT_MODE_EXPLICIT CheckpointMode = 1
 	// The state directory at any instant. The tenant declares that the program is crash-safe.
 	CheckpointMode_CHECKPOINT_MODE_AUTOMATIC CheckpointMode = 2
+	// The job's processes, memory, descriptors and files at any instant. The program need do nothing.
+	CheckpointMode_CHECKPOINT_MODE_PROCESS CheckpointMode = 3
 )
 
 // Enum value maps for CheckpointMode.
@@ -463,11 +465,13 @@ var (
 		0: "CHECKPOINT_MODE_UNSPECIFIED",
 		1: "CHECKPOINT_MODE_EXPLICIT",
 		2: "CHECKPOINT_MODE_AUTOMATIC",
+		3: "CHECKPOINT_MODE_PROCESS",
 	}
 	CheckpointMode_value = map[string]int32{
 		"CHECKPOINT_MODE_UNSPECIFIED": 0,
 		"CHECKPOINT_MODE_EXPLICIT":    1,
 		"CHECKPOINT_MODE_AUTOMATIC":   2,
+		"CHECKPOINT_MODE_PROCESS":     3,
 	}
 )
 
@@ -535,7 +539,8 @@ type TaskSpec struct {
 	//	*TaskSpec_Synthetic
 	//	*TaskSpec_Exec
 	Driver isTaskSpec_Driver `protobuf_oneof:"driver"`
-	// Requires exec. UMBRA_CHECKPOINTS in exec.env is equivalent. Default: explicit.
+	// Requires exec. UMBRA_CHECKPOINTS in exec.env is equivalent. Default: process where the fleet
+	// supports it and the task leaves time for it, and otherwise explicit.
 	CheckpointMode CheckpointMode `protobuf:"varint,21,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
 	// Requires exec. The job gets this signal, such as "SIGTERM", before a planned move or preemption. Default: none.
 	StopSignal string `protobuf:"bytes,22,opt,name=stop_signal,json=stopSignal,proto3" json:"stop_signal,omitempty"`
@@ -1699,6 +1704,8 @@ type Task struct {
 	TransferredBytes int64   `protobuf:"varint,21,opt,name=transferred_bytes,json=transferredBytes,proto3" json:"transferred_bytes,omitempty"`
 	// The mode in effect. It is unspecified only for a task that 0.1.0 accepted without UMBRA_CHECKPOINTS.
 	CheckpointMode CheckpointMode `protobuf:"varint,22,opt,name=checkpoint_mode,json=checkpointMode,proto3,enum=umbra.v1.CheckpointMode" json:"checkpoint_mode,omitempty"`
+	// Why a job in process mode last fell back to an earlier state, to its start or to explicit mode.
+	CheckpointFailure string `protobuf:"bytes,70,opt,name=checkpoint_failure,json=checkpointFailure,proto3" json:"checkpoint_failure,omitempty"`
 	// The verified checkpoints after checkpoint that have too few copies to be acknowledged, oldest first.
 	// A new instance resumes from the last one. Their outputs are not committed, and they list none.
 	RecoveryPoints []*Checkpoint `protobuf:"bytes,60,rep,name=recovery_points,json=recoveryPoints,proto3" json:"recovery_points,omitempty"`
@@ -1903,6 +1910,13 @@ func (x *Task) GetCheckpointMode() CheckpointMode {
 	return CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
 }
 
+func (x *Task) GetCheckpointFailure() string {
+	if x != nil {
+		return x.CheckpointFailure
+	}
+	return ""
+}
+
 func (x *Task) GetRecoveryPoints() []*Checkpoint {
 	if x != nil {
 		return x.RecoveryPoints
@@ -2089,7 +2103,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xfb\v\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xaa\f\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2119,7 +2133,8 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\afailure\x18\x13 \x01(\tR\afailure\x12*\n" +
 	"\x11energy_watt_hours\x18\x14 \x01(\x01R\x0fenergyWattHours\x12+\n" +
 	"\x11transferred_bytes\x18\x15 \x01(\x03R\x10transferredBytes\x12A\n" +
-	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12=\n" +
+	"\x0fcheckpoint_mode\x18\x16 \x01(\x0e2\x18.umbra.v1.CheckpointModeR\x0echeckpointMode\x12-\n" +
+	"\x12checkpoint_failure\x18F \x01(\tR\x11checkpointFailure\x12=\n" +
 	"\x0frecovery_points\x18< \x03(\v2\x14.umbra.v1.CheckpointR\x0erecoveryPoints\x12K\n" +
 	"\x14local_point_interval\x18= \x01(\v2\x19.google.protobuf.DurationR\x12localPointInterval\x12O\n" +
 	"\x16partner_point_interval\x18> \x01(\v2\x19.google.protobuf.DurationR\x14partnerPointInterval\x12=\n" +
@@ -2196,11 +2211,12 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x17CHANGE_KIND_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19CHANGE_KIND_REDUCED_POWER\x10\x01\x12\"\n" +
 	"\x1eCHANGE_KIND_PLANNED_SUSPENSION\x10\x02\x12*\n" +
-	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03*n\n" +
+	"&CHANGE_KIND_LONGER_CHECKPOINT_INTERVAL\x10\x03*\x8b\x01\n" +
 	"\x0eCheckpointMode\x12\x1f\n" +
 	"\x1bCHECKPOINT_MODE_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18CHECKPOINT_MODE_EXPLICIT\x10\x01\x12\x1d\n" +
-	"\x19CHECKPOINT_MODE_AUTOMATIC\x10\x02B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
+	"\x19CHECKPOINT_MODE_AUTOMATIC\x10\x02\x12\x1b\n" +
+	"\x17CHECKPOINT_MODE_PROCESS\x10\x03B6Z4github.com/kobalt-orbital/umbra/api/umbra/v1;umbrav1b\x06proto3"
 
 var (
 	file_umbra_v1_task_proto_rawDescOnce sync.Once

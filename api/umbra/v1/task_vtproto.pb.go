@@ -1216,6 +1216,15 @@ func (m *Task) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if len(m.CheckpointFailure) > 0 {
+		i -= len(m.CheckpointFailure)
+		copy(dAtA[i:], m.CheckpointFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckpointFailure)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.LossWithPlatform != nil {
 		size, err := (*durationpb.Duration)(m.LossWithPlatform).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2043,6 +2052,10 @@ func (m *Task) SizeVT() (n int) {
 	}
 	if m.LossWithPlatform != nil {
 		l = (*durationpb.Duration)(m.LossWithPlatform).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.CheckpointFailure)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CpuTime != nil {
@@ -5908,6 +5921,38 @@ func (m *Task) UnmarshalVT(dAtA []byte) error {
 			if err := (*durationpb.Duration)(m.LossWithPlatform).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckpointFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 90:
 			if wireType != 2 {

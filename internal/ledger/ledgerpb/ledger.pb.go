@@ -424,7 +424,9 @@ type Spec struct {
 	// capacity that no other task needs. max_duration then equals duration, which 0.1.0 enforces.
 	MayOverrun bool `protobuf:"varint,40,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
 	// If set, it holds the values of exec.env, which has placeholders in their stead.
-	SealedEnv     *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
+	SealedEnv *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
+	// The request declared no checkpoint mode, and allows process mode. The planner chooses checkpoint_mode when it creates the task.
+	IsModeDefault bool `protobuf:"varint,70,opt,name=is_mode_default,json=isModeDefault,proto3" json:"is_mode_default,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -632,6 +634,13 @@ func (x *Spec) GetSealedEnv() *Ciphertext {
 		return x.SealedEnv
 	}
 	return nil
+}
+
+func (x *Spec) GetIsModeDefault() bool {
+	if x != nil {
+		return x.IsModeDefault
+	}
+	return false
 }
 
 // Ciphertext is tenant data that is encrypted with one of the directory's sealing keys.
@@ -1011,6 +1020,8 @@ type Task struct {
 	StorageCells []string `protobuf:"bytes,35,rep,name=storage_cells,json=storageCells,proto3" json:"storage_cells,omitempty"`
 	// Nil until an instance has ended through a fault of its cell.
 	Restart *Restart `protobuf:"bytes,40,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The last fault that has ended an instance in process mode, or nil.
+	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// Nil if the job has never had a recovery point, nor an interval for one.
 	Recovery      *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Usage         *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
@@ -1252,6 +1263,13 @@ func (x *Task) GetRestart() *Restart {
 	return nil
 }
 
+func (x *Task) GetEngineFault() *EngineFault {
+	if x != nil {
+		return x.EngineFault
+	}
+	return nil
+}
+
 func (x *Task) GetRecovery() *Recovery {
 	if x != nil {
 		return x.Recovery
@@ -1376,6 +1394,214 @@ func (x *Recovery) GetFailedResumeCount() uint32 {
 	return 0
 }
 
+// EngineFault is why an instance could not continue in process mode.
+type EngineFault struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reason string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The instance could not restore the image that it was to resume from.
+	IsRestoreFailure bool `protobuf:"varint,2,opt,name=is_restore_failure,json=isRestoreFailure,proto3" json:"is_restore_failure,omitempty"`
+	// The job runs in explicit mode from now on. It requires Spec.is_mode_default.
+	LeavesEngine  bool `protobuf:"varint,3,opt,name=leaves_engine,json=leavesEngine,proto3" json:"leaves_engine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EngineFault) Reset() {
+	*x = EngineFault{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EngineFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EngineFault) ProtoMessage() {}
+
+func (x *EngineFault) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
+func (*EngineFault) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EngineFault) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *EngineFault) GetIsRestoreFailure() bool {
+	if x != nil {
+		return x.IsRestoreFailure
+	}
+	return false
+}
+
+func (x *EngineFault) GetLeavesEngine() bool {
+	if x != nil {
+		return x.LeavesEngine
+	}
+	return false
+}
+
+// Image describes the process image in a state tree.
+type Image struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Engine.id of the cell that saved it; 0 if the tree has no image.
+	EngineId uint64 `protobuf:"fixed64,1,opt,name=engine_id,json=engineId,proto3" json:"engine_id,omitempty"`
+	// The job may also start from the tree's files alone, since it saved them with a call.
+	IsOptional bool `protobuf:"varint,2,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
+	// Why no image could be saved for this version.
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Image) Reset() {
+	*x = Image{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Image) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Image) ProtoMessage() {}
+
+func (x *Image) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Image.ProtoReflect.Descriptor instead.
+func (*Image) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Image) GetEngineId() uint64 {
+	if x != nil {
+		return x.EngineId
+	}
+	return 0
+}
+
+func (x *Image) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
+}
+
+func (x *Image) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// Engine is what decides whether a cell can restore the images that another has saved.
+type Engine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A digest of version, system_digest, cpu_features and the first of executables.
+	Id      uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A digest of the names and sizes of the host's programs and libraries.
+	SystemDigest uint64 `protobuf:"fixed64,3,opt,name=system_digest,json=systemDigest,proto3" json:"system_digest,omitempty"`
+	// In ascending order.
+	CpuFeatures []string `protobuf:"bytes,4,rep,name=cpu_features,json=cpuFeatures,proto3" json:"cpu_features,omitempty"`
+	// Digests of the agent's binary, and of the earlier ones that it has kept. An image includes a process of one.
+	Executables   []uint64 `protobuf:"fixed64,5,rep,packed,name=executables,proto3" json:"executables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Engine) Reset() {
+	*x = Engine{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Engine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Engine) ProtoMessage() {}
+
+func (x *Engine) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Engine.ProtoReflect.Descriptor instead.
+func (*Engine) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Engine) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Engine) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Engine) GetSystemDigest() uint64 {
+	if x != nil {
+		return x.SystemDigest
+	}
+	return 0
+}
+
+func (x *Engine) GetCpuFeatures() []string {
+	if x != nil {
+		return x.CpuFeatures
+	}
+	return nil
+}
+
+func (x *Engine) GetExecutables() []uint64 {
+	if x != nil {
+		return x.Executables
+	}
+	return nil
+}
+
 // Restart limits the restarts that follow a fault of a cell, and so count as no attempt.
 type Restart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1391,7 +1617,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1629,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1642,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -1472,7 +1698,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1710,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1723,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1617,7 +1843,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1855,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1868,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1676,15 +1902,17 @@ type Content struct {
 	StateTree  []byte `protobuf:"bytes,3,opt,name=state_tree,json=stateTree,proto3" json:"state_tree,omitempty"`
 	StateBytes int64  `protobuf:"varint,4,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	// Manifest digest of the committed outputs and the logs, or of an artifact.
-	ResultTree    []byte `protobuf:"bytes,5,opt,name=result_tree,json=resultTree,proto3" json:"result_tree,omitempty"`
-	ResultBytes   int64  `protobuf:"varint,6,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	ResultTree  []byte `protobuf:"bytes,5,opt,name=result_tree,json=resultTree,proto3" json:"result_tree,omitempty"`
+	ResultBytes int64  `protobuf:"varint,6,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
+	// Nil except in process mode.
+	Image         *Image `protobuf:"bytes,70,opt,name=image,proto3" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1924,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1937,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -1754,6 +1982,13 @@ func (x *Content) GetResultBytes() int64 {
 	return 0
 }
 
+func (x *Content) GetImage() *Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
 // Checkpoint is an acknowledged checkpoint, a recovery point, or the result of a finished task.
 type Checkpoint struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1779,7 +2014,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +2026,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +2039,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -1902,7 +2137,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2149,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2162,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -2032,7 +2267,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2279,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2292,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Object) GetId() uint64 {
@@ -2179,7 +2414,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2426,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2439,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -2255,7 +2490,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2502,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2515,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Replica) GetCell() string {
@@ -2384,7 +2619,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2631,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2644,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Cell) GetName() string {
@@ -2544,7 +2779,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2791,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2804,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2604,7 +2839,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2851,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2864,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2657,7 +2892,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2904,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2917,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -2714,6 +2949,9 @@ type Agent struct {
 	ExecUnavailable string `protobuf:"bytes,6,opt,name=exec_unavailable,json=execUnavailable,proto3" json:"exec_unavailable,omitempty"`
 	// Set by a SensorReport. The cell runs no job and receives no copy, but serves those that it has.
 	SensorLost bool `protobuf:"varint,7,opt,name=sensor_lost,json=sensorLost,proto3" json:"sensor_lost,omitempty"`
+	// Nil if the agent runs no job in process mode. engine_unavailable then says why.
+	Engine            *Engine `protobuf:"bytes,70,opt,name=engine,proto3" json:"engine,omitempty"`
+	EngineUnavailable string  `protobuf:"bytes,71,opt,name=engine_unavailable,json=engineUnavailable,proto3" json:"engine_unavailable,omitempty"`
 	// An agent of release 0.1.0 would resume a job from Task.checkpoint in spite of a later point.
 	SupportsRecoveryPoints bool `protobuf:"varint,60,opt,name=supports_recovery_points,json=supportsRecoveryPoints,proto3" json:"supports_recovery_points,omitempty"`
 	// 0 for an agent of 0.1.0; see ledger.GetRequiredProtocol.
@@ -2724,7 +2962,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2736,7 +2974,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2749,7 +2987,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Agent) GetAddress() string {
@@ -2801,6 +3039,20 @@ func (x *Agent) GetSensorLost() bool {
 	return false
 }
 
+func (x *Agent) GetEngine() *Engine {
+	if x != nil {
+		return x.Engine
+	}
+	return nil
+}
+
+func (x *Agent) GetEngineUnavailable() string {
+	if x != nil {
+		return x.EngineUnavailable
+	}
+	return ""
+}
+
 func (x *Agent) GetSupportsRecoveryPoints() bool {
 	if x != nil {
 		return x.SupportsRecoveryPoints
@@ -2845,7 +3097,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +3109,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +3122,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -3004,7 +3256,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3016,7 +3268,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3029,7 +3281,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -3085,7 +3337,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3349,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3362,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -3223,7 +3475,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3487,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3500,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Quota) GetTenant() string {
@@ -3321,7 +3573,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3585,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3598,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Setting) GetKey() string {
@@ -3384,7 +3636,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3648,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3661,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -3456,7 +3708,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
-	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\xf7\a\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\x9f\b\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -3487,7 +3739,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vmay_overrun\x18( \x01(\bR\n" +
 	"mayOverrun\x127\n" +
 	"\n" +
-	"sealed_env\x182 \x01(\v2\x18.umbra.ledger.CiphertextR\tsealedEnv\x1a9\n" +
+	"sealed_env\x182 \x01(\v2\x18.umbra.ledger.CiphertextR\tsealedEnv\x12&\n" +
+	"\x0fis_mode_default\x18F \x01(\bR\risModeDefault\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
@@ -3517,7 +3770,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xae\t\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xec\t\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -3556,7 +3809,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\vowner_shard\x18\x1b \x01(\rR\n" +
 	"ownerShard\x12#\n" +
 	"\rstorage_cells\x18# \x03(\tR\fstorageCells\x12/\n" +
-	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x122\n" +
+	"\arestart\x18( \x01(\v2\x15.umbra.ledger.RestartR\arestart\x12<\n" +
+	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
 	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
 	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdictB\f\n" +
@@ -3570,7 +3824,22 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\flast_version\x18\x05 \x01(\v2\x15.umbra.ledger.ContentR\vlastVersion\x12\x1d\n" +
 	"\n" +
 	"wait_until\x18\x06 \x01(\x03R\twaitUntil\x12.\n" +
-	"\x13failed_resume_count\x18\a \x01(\rR\x11failedResumeCount\"s\n" +
+	"\x13failed_resume_count\x18\a \x01(\rR\x11failedResumeCount\"x\n" +
+	"\vEngineFault\x12\x16\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12,\n" +
+	"\x12is_restore_failure\x18\x02 \x01(\bR\x10isRestoreFailure\x12#\n" +
+	"\rleaves_engine\x18\x03 \x01(\bR\fleavesEngine\"_\n" +
+	"\x05Image\x12\x1b\n" +
+	"\tengine_id\x18\x01 \x01(\x06R\bengineId\x12\x1f\n" +
+	"\vis_optional\x18\x02 \x01(\bR\n" +
+	"isOptional\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"\x9c\x01\n" +
+	"\x06Engine\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\tR\aversion\x12#\n" +
+	"\rsystem_digest\x18\x03 \x01(\x06R\fsystemDigest\x12!\n" +
+	"\fcpu_features\x18\x04 \x03(\tR\vcpuFeatures\x12 \n" +
+	"\vexecutables\x18\x05 \x03(\x06R\vexecutables\"s\n" +
 	"\aRestart\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
 	"\n" +
@@ -3600,7 +3869,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +
-	"\agranted\x18\x03 \x01(\x03R\agranted\"\xbf\x01\n" +
+	"\agranted\x18\x03 \x01(\x03R\agranted\"\xea\x01\n" +
 	"\aContent\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -3610,7 +3879,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"stateBytes\x12\x1f\n" +
 	"\vresult_tree\x18\x05 \x01(\fR\n" +
 	"resultTree\x12!\n" +
-	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\"\x98\x03\n" +
+	"\fresult_bytes\x18\x06 \x01(\x03R\vresultBytes\x12)\n" +
+	"\x05image\x18F \x01(\v2\x13.umbra.ledger.ImageR\x05image\"\x98\x03\n" +
 	"\n" +
 	"Checkpoint\x12/\n" +
 	"\acontent\x18\x01 \x01(\v2\x15.umbra.ledger.ContentR\acontent\x12\x1b\n" +
@@ -3706,7 +3976,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"detectedAt\";\n" +
 	"\x11MaintenanceWindow\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\x03R\x03end\"\xcc\x02\n" +
+	"\x03end\x18\x02 \x01(\x03R\x03end\"\xa9\x03\n" +
 	"\x05Agent\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\x04R\x06diskId\x12\x17\n" +
@@ -3715,7 +3985,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\x05 \x01(\x03R\vmemoryBytes\x12)\n" +
 	"\x10exec_unavailable\x18\x06 \x01(\tR\x0fexecUnavailable\x12\x1f\n" +
 	"\vsensor_lost\x18\a \x01(\bR\n" +
-	"sensorLost\x128\n" +
+	"sensorLost\x12,\n" +
+	"\x06engine\x18F \x01(\v2\x14.umbra.ledger.EngineR\x06engine\x12-\n" +
+	"\x12engine_unavailable\x18G \x01(\tR\x11engineUnavailable\x128\n" +
 	"\x18supports_recovery_points\x18< \x01(\bR\x16supportsRecoveryPoints\x12)\n" +
 	"\x10protocol_version\x18Z \x01(\rR\x0fprotocolVersion\"\xeb\x04\n" +
 	"\tTelemetry\x123\n" +
@@ -3818,7 +4090,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -3833,93 +4105,99 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(*Segment)(nil),           // 10: umbra.ledger.Segment
 	(*Task)(nil),              // 11: umbra.ledger.Task
 	(*Recovery)(nil),          // 12: umbra.ledger.Recovery
-	(*Restart)(nil),           // 13: umbra.ledger.Restart
-	(*Decision)(nil),          // 14: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 15: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 16: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 17: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 18: umbra.ledger.Move
-	(*Object)(nil),            // 19: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 20: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 21: umbra.ledger.Replica
-	(*Cell)(nil),              // 22: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 23: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 24: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 25: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 26: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 27: umbra.ledger.Telemetry
-	(*LimitStep)(nil),         // 28: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 29: umbra.ledger.Policy
-	(*Quota)(nil),             // 30: umbra.ledger.Quota
-	(*Setting)(nil),           // 31: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 32: umbra.ledger.AuditRecord
-	nil,                       // 33: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 34: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 35: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 36: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),           // 37: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 38: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 39: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 40: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 41: umbra.v1.Output
+	(*EngineFault)(nil),       // 13: umbra.ledger.EngineFault
+	(*Image)(nil),             // 14: umbra.ledger.Image
+	(*Engine)(nil),            // 15: umbra.ledger.Engine
+	(*Restart)(nil),           // 16: umbra.ledger.Restart
+	(*Decision)(nil),          // 17: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 18: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 19: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 20: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 21: umbra.ledger.Move
+	(*Object)(nil),            // 22: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 23: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 24: umbra.ledger.Replica
+	(*Cell)(nil),              // 25: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 26: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 27: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 28: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 29: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 30: umbra.ledger.Telemetry
+	(*LimitStep)(nil),         // 31: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 32: umbra.ledger.Policy
+	(*Quota)(nil),             // 33: umbra.ledger.Quota
+	(*Setting)(nil),           // 34: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 35: umbra.ledger.AuditRecord
+	nil,                       // 36: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 37: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 38: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 39: umbra.v1.CheckpointMode
+	(v1.Outcome)(0),           // 40: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 41: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 42: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 43: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 44: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
 	11, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	22, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	19, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	30, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	31, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	29, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	32, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	34, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	33, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	25, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	22, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	33, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	34, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	32, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	35, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	37, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	36, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
 	7,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	35, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	36, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	38, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	39, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
 	6,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
 	0,  // 13: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
 	5,  // 14: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
 	1,  // 15: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	14, // 16: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	17, // 16: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
 	10, // 17: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	17, // 18: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	18, // 19: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	13, // 20: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	12, // 21: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	8,  // 22: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	9,  // 23: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	17, // 24: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	16, // 25: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	37, // 26: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	38, // 27: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	39, // 28: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	15, // 29: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	40, // 30: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	16, // 31: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	41, // 32: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	10, // 33: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	38, // 34: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	16, // 35: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	21, // 36: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	20, // 37: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	16, // 38: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	16, // 39: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	26, // 40: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 41: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	27, // 42: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	28, // 43: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 44: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	23, // 45: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	24, // 46: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	25, // 47: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	26, // 48: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	30, // 49: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	30, // 50: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	20, // 18: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	21, // 19: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	16, // 20: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	13, // 21: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	12, // 22: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	8,  // 23: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	9,  // 24: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	20, // 25: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	19, // 26: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	40, // 27: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	41, // 28: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	42, // 29: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	18, // 30: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	43, // 31: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	14, // 32: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	19, // 33: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	44, // 34: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	10, // 35: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	41, // 36: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	19, // 37: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	24, // 38: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	23, // 39: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	19, // 40: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	19, // 41: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	29, // 42: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 43: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	30, // 44: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	31, // 45: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 46: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	26, // 47: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	27, // 48: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	28, // 49: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	29, // 50: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	15, // 51: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	33, // 52: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	33, // 53: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -3934,7 +4212,7 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -677,6 +677,8 @@ type ExitReport struct {
 	Interrupted bool `protobuf:"varint,8,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Why the cell may have caused a failure. The planner may then restart the job elsewhere without counting an attempt.
 	SuspectedCellFault string `protobuf:"bytes,40,opt,name=suspected_cell_fault,json=suspectedCellFault,proto3" json:"suspected_cell_fault,omitempty"`
+	// With interrupted, why the instance could not continue in process mode.
+	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// If set, it replaces Task.usage.
 	Usage         *Usage `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -774,6 +776,13 @@ func (x *ExitReport) GetSuspectedCellFault() string {
 		return x.SuspectedCellFault
 	}
 	return ""
+}
+
+func (x *ExitReport) GetEngineFault() *EngineFault {
+	if x != nil {
+		return x.EngineFault
+	}
+	return nil
 }
 
 func (x *ExitReport) GetUsage() *Usage {
@@ -1151,7 +1160,7 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\fmove_attempt\x18\x04 \x01(\x04R\vmoveAttempt\x12+\n" +
 	"\x11transferred_bytes\x18\x05 \x01(\x03R\x10transferredBytes\x12*\n" +
 	"\x11is_recovery_point\x18< \x01(\bR\x0fisRecoveryPoint\x12)\n" +
-	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x95\x03\n" +
+	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\xd3\x03\n" +
 	"\n" +
 	"ExitReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12\x1b\n" +
@@ -1162,7 +1171,8 @@ const file_ledger_ledgerpb_report_proto_rawDesc = "" +
 	"\x06result\x18\x06 \x01(\v2\x18.umbra.ledger.CheckpointR\x06result\x121\n" +
 	"\breceipts\x18\a \x03(\v2\x15.umbra.ledger.ReceiptR\breceipts\x12 \n" +
 	"\vinterrupted\x18\b \x01(\bR\vinterrupted\x120\n" +
-	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12)\n" +
+	"\x14suspected_cell_fault\x18( \x01(\tR\x12suspectedCellFault\x12<\n" +
+	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\"\x8b\x01\n" +
 	"\x11MoveFailureReport\x122\n" +
 	"\binstance\x18\x01 \x01(\v2\x16.umbra.ledger.InstanceR\binstance\x12!\n" +
@@ -1223,6 +1233,7 @@ var file_ledger_ledgerpb_report_proto_goTypes = []any{
 	(*Agent)(nil),                // 14: umbra.ledger.Agent
 	(*Checkpoint)(nil),           // 15: umbra.ledger.Checkpoint
 	(*Usage)(nil),                // 16: umbra.ledger.Usage
+	(*EngineFault)(nil),          // 17: umbra.ledger.EngineFault
 }
 var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	14, // 0: umbra.ledger.Registration.agent:type_name -> umbra.ledger.Agent
@@ -1244,15 +1255,16 @@ var file_ledger_ledgerpb_report_proto_depIdxs = []int32{
 	1,  // 16: umbra.ledger.ExitReport.instance:type_name -> umbra.ledger.Instance
 	15, // 17: umbra.ledger.ExitReport.result:type_name -> umbra.ledger.Checkpoint
 	6,  // 18: umbra.ledger.ExitReport.receipts:type_name -> umbra.ledger.Receipt
-	16, // 19: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
-	1,  // 20: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
-	13, // 21: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
-	15, // 22: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 19: umbra.ledger.ExitReport.engine_fault:type_name -> umbra.ledger.EngineFault
+	16, // 20: umbra.ledger.ExitReport.usage:type_name -> umbra.ledger.Usage
+	1,  // 21: umbra.ledger.MoveFailureReport.instance:type_name -> umbra.ledger.Instance
+	13, // 22: umbra.ledger.InventoryReport.versions:type_name -> umbra.ledger.StoredVersion
+	15, // 23: umbra.ledger.StoredVersion.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_report_proto_init() }

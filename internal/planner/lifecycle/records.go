@@ -44,6 +44,7 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.DiscardedWork, next.TransferredBytes = task.DiscardedWork, task.TransferredBytes
 	next.OwnerShard, next.Restart = task.OwnerShard, task.Restart
 	next.StorageCells = task.StorageCells
+	next.EngineFault = task.EngineFault
 	next.Recovery = task.Recovery
 	return next
 }
