@@ -105,6 +105,9 @@ func (c *cell) findSnapshot(id checkpoint.ObjectID, content *ledgerpb.Content) (
 // the operation's chain meanwhile. It leaves failures to the replication that follows.
 func (c *cell) captureAndSendParts(ctx context.Context, operation *core.Operation, request checkpoint.CaptureRequest, result *core.Result) (checkpoint.Snapshot, error) {
 	request.RequiresUnchangedState = operation.Purpose != core.PurposePrecopy
+	if operation.Purpose == core.PurposePrecopy { // Any other capture pauses its job, and goes first.
+		request.Priority = peer.ComputePriority(operation.Purpose, operation.Task.Move.GetAttempt())
+	}
 	if operation.PartCount <= 1 {
 		return c.store.Capture(ctx, request)
 	}

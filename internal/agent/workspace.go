@@ -205,6 +205,13 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			return err
 		}
 	}
+	if needsPrecapture(operation) {
+		release, err := c.store.Precapture(ctx, checkpoint.ObjectID(w.taskID), w.state, computeMaxCaptureBytes(task.Spec))
+		defer release()
+		if err != nil && ctx.Err() == nil { // The capture meets the same error, unless the job's writes caused it.
+			c.agent.Logger.Warn("precapture", "cell", c.name, "id", w.taskID, "error", err)
+		}
+	}
 	pausedAt := time.Now()
 	resume := sync.OnceFunc(func() {
 		w.instance.Resume()
@@ -240,12 +247,23 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	return nil
 }
 
+// needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.
+func needsPrecapture(operation *core.Operation) bool {
+	spec := operation.Task.Spec
+	return operation.Purpose >= core.PurposePeriodic && spec.Exec != nil && ledger.GetCheckpointMode(spec) != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+}
+
+func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
+	if spec.Exec == nil {
+		return 0
+	}
+	return maxInflation*spec.StateBytes + maxResultBytes
+}
+
 // planCapture chooses the trees to capture of a paused instance, and returns the work that their state covers.
 func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.CaptureRequest, savedWork int64) {
 	request = checkpoint.CaptureRequest{Object: checkpoint.ObjectID(w.taskID), Version: getVersion(operation.Content), Result: w.result}
-	if spec := operation.Task.Spec; spec.Exec != nil {
-		request.MaxBytes = maxInflation*spec.StateBytes + maxResultBytes
-	}
+	request.MaxBytes = computeMaxCaptureBytes(operation.Task.Spec)
 	cooperating, isCooperating := w.instance.(driver.Cooperating)
 	if isCooperating && cooperating.MustRestart() {
 		w.resumePoint, w.resumeWork = checkpoint.Version{}, 0

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 )
@@ -61,8 +62,10 @@ func BenchmarkCapture(b *testing.B) {
 	})
 	b.Run("touched", func(b *testing.B) {
 		b.SetBytes(benchmarkBytes)
+		source.racyWindow = time.Hour
+		captureState(b, cell.store, source, 1)
 		for b.Loop() {
-			captureState(b, cell.store, NewSource(source.directory), 1)
+			captureState(b, cell.store, source, 1)
 		}
 	})
 	b.Run("cached", func(b *testing.B) {

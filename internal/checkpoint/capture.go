@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -21,6 +22,8 @@ type CaptureRequest struct {
 	// RequiresUnchangedState makes the capture fail with [ErrChanged] if anything in State changes while it is read.
 	RequiresUnchangedState bool
 	Metadata               []byte
+	// Priority orders the reads of concurrent captures.
+	Priority Priority
 	// MaxBytes, if positive, bounds the data of both trees together.
 	MaxBytes int64
 	// OnRead, if set, is called once the directories have been read and may change
@@ -40,6 +43,9 @@ type CaptureRequest struct {
 // capture and its transfer.
 func (s *Store) Capture(ctx context.Context, request CaptureRequest) (Snapshot, error) {
 	snapshot, err := s.captureVersion(ctx, request)
+	if errors.Is(err, ErrCorrupt) && request.State != nil {
+		request.State.digests.evictObsolete(nil, 0) // A damaged digest would fail every later capture too.
+	}
 	if err != nil {
 		return Snapshot{}, fmt.Errorf("capture object %d version %s: %w", request.Object, request.Version, err)
 	}
@@ -87,6 +93,7 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 	quota := &byteQuota{limit: request.MaxBytes}
 	for _, tree := range trees {
 		tree.writer, tree.quota = w, quota
+		tree.priority = request.Priority
 		if err == nil && tree.kind == StateTree {
 			err = tree.captureParts(ctx, request)
 		}

@@ -26,9 +26,11 @@ const (
 // treeCapture is the capture of one tree.
 type treeCapture struct {
 	*scan
-	kind      TreeKind
-	source    *Source
-	cache     *fileCache
+	kind   TreeKind
+	source *Source
+	cache  *fileCache
+	// digests is nil for a small tree, whose hashing takes milliseconds.
+	digests   *digestCache
 	chunkSize int64
 	// splitsChunks is set if whole chunks might store much more than the tree's data.
 	splitsChunks bool
@@ -39,6 +41,7 @@ type treeCapture struct {
 
 	writer     *writer
 	quota      *byteQuota
+	priority   Priority
 	chunkCount atomic.Int64
 	// removedFiles holds each *entry that could not be opened.
 	removedFiles sync.Map
@@ -63,6 +66,9 @@ func (o *object) planCapture(ctx context.Context, source *Source, tree *filetree
 	}
 	t.chunkSize = chooseChunkSize(scanned.dataBytes, previousSize)
 	t.splitsChunks = !source.isDense && (scanned.totalBytes-scanned.dataBytes)*holeDivisor > scanned.dataBytes
+	if scanned.dataBytes > maxAlwaysCheckedBytes {
+		t.digests = source.digests
+	}
 	for _, e := range t.entries {
 		if err := t.planSegments(e); err != nil {
 			return nil, err
@@ -134,6 +140,11 @@ func (t *treeCapture) captureSegments(ctx context.Context, count int) error {
 	segments := t.segments[:count]
 	t.segments = t.segments[count:]
 	err := forEachParallel(ctx, count, func(index int, scratch *buffer) error {
+		slots := &t.writer.object.store.readSlots
+		if err := slots.acquire(ctx, t.priority); err != nil {
+			return err
+		}
+		defer slots.release()
 		if part := &segments[index]; !t.reuseSegment(part, scratch) {
 			return t.readSegment(part, scratch)
 		}
@@ -179,6 +190,7 @@ func (t *treeCapture) captureFiles(ctx context.Context, requiresUnchanged bool) 
 		}
 	}
 	t.source.setCache(cache)
+	t.digests.evictObsolete(captured, int(t.chunkCount.Load()))
 	return captured, nil
 }
 
@@ -279,7 +291,7 @@ func (t *treeCapture) readSegment(part *capturedSegment, scratch *buffer) error 
 func (t *treeCapture) storeBlock(part *capturedSegment, block []byte, offset int64) error {
 	firstIndex, chunkOffset := len(part.extents), offset
 	for data := range slices.Chunk(block, int(t.chunkSize)) {
-		part.extents = appendExtents(part.extents, data, chunkOffset, part.file.isSparse && t.splitsChunks)
+		part.extents = t.appendExtents(part.extents, data, chunkOffset, part.file.isSparse && t.splitsChunks)
 		chunkOffset += t.chunkSize
 	}
 	extents := part.extents[firstIndex:]
@@ -299,17 +311,17 @@ func (t *treeCapture) storeBlock(part *capturedSegment, block []byte, offset int
 }
 
 // appendExtents appends the extents of data, which is at offset and at most a chunk size long.
-func appendExtents(extents []extent, data []byte, offset int64, isSparse bool) []extent {
+func (t *treeCapture) appendExtents(extents []extent, data []byte, offset int64, isSparse bool) []extent {
 	if isZero(data) {
 		return extents
 	}
 	if !isSparse || !hasLargeHoles(data) {
-		return append(extents, extent{offset, chunk{computeDigest(data), len(data)}})
+		return append(extents, extent{offset, t.digests.identifyChunk(data)})
 	}
 	for len(data) > 0 {
 		size, isHole := measureRun(data)
 		if !isHole {
-			extents = append(extents, extent{offset, chunk{computeDigest(data[:size]), size}})
+			extents = append(extents, extent{offset, t.digests.identifyChunk(data[:size])})
 		}
 		data, offset = data[size:], offset+int64(size)
 	}

@@ -101,6 +101,17 @@ func (l *Limiter) waitWithRank(ctx context.Context, r rank, byteCount int) error
 	}
 }
 
+// refundBytes returns the tokens of byteCount admitted bytes that will never pass.
+func (l *Limiter) refundBytes(byteCount int) {
+	if l == nil || byteCount <= 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.tokens += float64(byteCount)
+	l.admitWaiters()
+}
+
 func (l *Limiter) removeWaiter(w *waiter) {
 	l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
 }

@@ -14,7 +14,7 @@ import (
 // Workers also wait for the disk, so there are several even on one core.
 const (
 	minWorkerCount = 4
-	maxWorkerCount = 16
+	maxWorkerCount = 32
 )
 
 // buffer is reusable memory that grows to the largest size requested, so that
@@ -33,6 +33,8 @@ func (b *buffer) resize(size int) []byte {
 	b.data = slices.Grow(b.data[:0], size)[:size]
 	return b.data
 }
+
+func countWorkers() int { return min(max(minWorkerCount, runtime.GOMAXPROCS(0)), maxWorkerCount) }
 
 // forEachParallel calls process for each index below count, in roughly ascending
 // order, until one call fails. Each worker has its own scratch buffer.
@@ -56,7 +58,7 @@ func forEachParallel(ctx context.Context, count int, process func(index int, scr
 	if count <= 1 { // Waking another thread costs more than a small item.
 		return cmp.Or(runWorker(), group.Wait())
 	}
-	for range min(count, max(minWorkerCount, runtime.GOMAXPROCS(0)), maxWorkerCount) {
+	for range min(count, countWorkers()) {
 		group.Go(runWorker)
 	}
 	return group.Wait()

@@ -22,9 +22,10 @@ const (
 	// maxBatchChunks keeps a request for tiny files within one frame.
 	maxBatchChunks = 4096
 
-	// One TLS stream is limited to about 1 GB/s by one core, so a transfer that is
-	// large and may be fast gets parallel streams.
-	extraStreamCount          = 3
+	// One core limits a stream to about 400 MB/s, and to less if it compresses, so a transfer that
+	// is large and may be fast gets parallel streams. A sender of 0.1.0 refuses more than legacyExtraStreamCount.
+	extraStreamCount          = 7
+	legacyExtraStreamCount    = 3
 	minParallelBytes          = 32 << 20
 	minParallelBytesPerSecond = 250e6
 )
@@ -164,7 +165,11 @@ func (r *receiver) receiveChunks(main *stream, chunks []chunk, w *writer) error 
 	defer extraStreams.Wait()
 	defer cancel(nil) // also ends the attempts to open a stream
 	if sumChunkSizes(chunks) >= minParallelBytes && r.config.ReceiveLimiter.getRate() >= minParallelBytesPerSecond {
-		for range extraStreamCount {
+		streamCount := legacyExtraStreamCount
+		if main.peerSupportsCompression.Load() {
+			streamCount = extraStreamCount
+		}
+		for range streamCount {
 			extraStreams.Go(func() {
 				if extra, err := r.openStream(ctx); err == nil { // otherwise the others do its share
 					pull(extra)
@@ -205,6 +210,11 @@ func (q *chunkQueue) takeBatch(maxBytes int) []chunk {
 // pullChunks requests chunks from queue on s until none is left, and passes each
 // verified batch to store.
 func (r *receiver) pullChunks(ctx context.Context, s *stream, queue *chunkQueue, store storeFunc) error {
+	if s.peerSupportsCompression.Load() {
+		if err := s.writeFrame(frameCompress, nil); err != nil {
+			return err
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	// One more batch is being read, and one more is waiting to enter.
 	requested := make(chan []chunk, requestWindow-2)
@@ -258,14 +268,20 @@ func (r *receiver) requestBatches(ctx context.Context, s *stream, queue *chunkQu
 }
 
 func (r *receiver) readBatch(ctx context.Context, s *stream, batch []chunk, store storeFunc) error {
-	data, err := s.expectFrame(ctx, frameData)
+	kind, payload, err := s.readFrame(ctx)
 	if err != nil {
 		return err
+	} else if kind != frameData && kind != frameS2Data && kind != frameZstdData {
+		return s.explainUnexpectedFrame(kind, payload)
 	}
-	if expected := sumChunkSizes(batch); int64(len(data)) != expected {
-		return s.newProtocolError("%d bytes of chunks, expected %d", len(data), expected)
+	scratch := acquireBuffer()
+	defer scratch.release()
+	data, err := decodePayload(kind, payload, int(sumChunkSizes(batch)), scratch)
+	if err != nil {
+		return s.newProtocolError("invalid chunks (%v)", err)
 	}
-	r.bytesReceived.Add(int64(len(data)))
+	r.bytesReceived.Add(int64(len(payload)))
+	r.config.ReceiveLimiter.refundBytes(len(data) - len(payload))
 	if err := verifyChunks(batch, data); err != nil {
 		return fmt.Errorf("receive from %s: %w", s.peerName, err)
 	}

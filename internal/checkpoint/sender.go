@@ -184,6 +184,8 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 			return c.decodeOutcome(payload)
 		case kind == frameRequest && len(payload)%digestSize == 0 && len(requests) < cap(requests):
 			requests <- slices.Clone(payload)
+		case kind == frameCompress:
+			c.peerSupportsCompression.Store(true)
 		case kind == frameAddStream && addStream != nil && addedCount < extraStreamCount:
 			addedCount++
 			addStream(string(payload))
@@ -196,8 +198,10 @@ func readRequests(c *stream, requests chan<- []byte, addStream func(token string
 // answerRequests returns an error only if it cannot assemble an answer. The
 // stream's reader reports the failures of the connection.
 func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan []byte) error {
-	scratch := acquireBuffer()
+	scratch, compressed := acquireBuffer(), acquireBuffer()
 	defer scratch.release()
+	defer compressed.release()
+	compression := newCompressor(time.Now())
 	for {
 		var digests []byte
 		select {
@@ -205,7 +209,8 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 		case <-ctx.Done():
 			return nil
 		}
-		frame := scratch.resize(frameHeaderSize)
+		compression.recordRequest(time.Now())
+		kind, frame := frameData, scratch.resize(frameHeaderSize)
 		for digest := range slices.Chunk(digests, digestSize) {
 			var err error
 			if frame, err = s.appendChunk(ctx, frame, Digest(digest)); err != nil {
@@ -216,7 +221,10 @@ func (s *sender) answerRequests(ctx context.Context, c *stream, requests <-chan 
 			}
 		}
 		scratch.data = frame
-		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(frameData, frame) != nil {
+		if c.peerSupportsCompression.Load() {
+			kind, frame = compression.encodeFrame(frame, compressed)
+		}
+		if s.config.SendLimiter.waitWithRank(ctx, s.rank, countWireBytes(len(frame))) != nil || c.writePreparedFrame(kind, frame) != nil {
 			return nil
 		}
 	}

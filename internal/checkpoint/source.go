@@ -36,6 +36,8 @@ type Source struct {
 	// isDense makes the manifest independent of how the file system allocates the files.
 	isDense bool
 
+	digests *digestCache
+
 	mutex sync.Mutex
 	cache *fileCache
 }
@@ -48,7 +50,7 @@ type fileCache struct {
 
 // NewSource returns a Source for directory. Keep it as long as the job runs.
 func NewSource(directory string) *Source {
-	return &Source{directory: directory, racyWindow: defaultRacyWindow, maxUncachedFileCount: 64, cache: &fileCache{}}
+	return &Source{directory: directory, racyWindow: defaultRacyWindow, maxUncachedFileCount: 64, cache: &fileCache{}, digests: newDigestCache()}
 }
 
 // getCache returns the current cache, which is immutable.

@@ -30,6 +30,8 @@ type Store struct {
 	// failedReads maps a readRange to its readFailures since the last success.
 	failedReads sync.Map
 
+	readSlots readSlots
+
 	directory string
 	// isDirectorySynced is set once directory's own entry is durable.
 	isDirectorySynced atomic.Bool

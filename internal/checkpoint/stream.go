@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -29,6 +30,9 @@ const (
 	frameUpload                         // uploader: an Upload
 	frameReply                          // cell: a Reply
 	frameHeartbeat                      // either side: empty
+	frameCompress                       // receiver that has accepted a Hello with supports_compression: empty
+	frameS2Data                         // sender: frameData as an S2 block
+	frameZstdData                       // sender: frameData as a Zstandard frame
 )
 
 const (
@@ -54,6 +58,8 @@ type stream struct {
 	keepOpen func() bool
 
 	writeMutex sync.Mutex
+	// peerSupportsCompression is set by the peer's Hello or frameCompress.
+	peerSupportsCompression atomic.Bool
 
 	// Only the reader uses the rest.
 	payload *buffer

@@ -46,7 +46,7 @@ type Receipt struct {
 	Peer string
 	// Grant is what the peer's Authorize callback returned.
 	Grant uint64
-	// BytesReceived counts the manifests and the chunks that the peer lacked.
+	// BytesReceived counts the manifests and the chunks that the peer lacked, after compression.
 	BytesReceived int64
 	// Err is nil if the peer holds a verified copy.
 	Err error
@@ -138,7 +138,7 @@ func (t *Transport) newTransfer(id ObjectID, version Version, priority Priority)
 func (t transfer) newHello(operation pb.Operation) *pb.Hello {
 	return &pb.Hello{
 		ProtocolVersion: protocolVersion, Operation: operation, Object: uint64(t.id),
-		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority),
+		Epoch: t.version.Epoch, Sequence: t.version.Sequence, Priority: int64(t.rank.priority), SupportsCompression: true,
 	}
 }
 
@@ -231,6 +231,7 @@ func (t *Transport) Accept(ctx context.Context, peerName string, conn net.Conn) 
 			return err
 		}
 		s.isIdle = false
+		s.peerSupportsCompression.Store(hello.SupportsCompression)
 		go s.sendHeartbeats()
 		err = t.serveStream(s, hello)
 		if s.permit.OnEnded != nil {

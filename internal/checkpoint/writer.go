@@ -44,6 +44,7 @@ type writer struct {
 
 	mutex      sync.Mutex
 	added      map[Digest]location
+	addedBytes int64
 	chunkAdded chan struct{} // closed by the next addChunks; nil without a waiter
 	sealErr    error
 }
@@ -171,6 +172,7 @@ func (w *writer) addChunks(chunks []chunk, data []byte) error {
 		w.added[c.digest] = location{p, offset, c.size}
 		offset += int64(c.size)
 	}
+	w.addedBytes += int64(len(data))
 	if w.chunkAdded != nil {
 		close(w.chunkAdded)
 		w.chunkAdded = nil

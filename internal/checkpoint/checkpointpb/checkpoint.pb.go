@@ -589,9 +589,11 @@ type Hello struct {
 	// For a join: the token that the receiver issued.
 	JoinToken string `protobuf:"bytes,8,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
 	// For a reader that is no replica: a secret that a server has told it.
-	Capability    []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Capability []byte `protobuf:"bytes,20,opt,name=capability,proto3" json:"capability,omitempty"`
+	// The dialer knows the frames of compression. This is not in the Offer, which a hop of 0.1.0 forwards as it is.
+	SupportsCompression bool `protobuf:"varint,9,opt,name=supports_compression,json=supportsCompression,proto3" json:"supports_compression,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -685,6 +687,13 @@ func (x *Hello) GetCapability() []byte {
 		return x.Capability
 	}
 	return nil
+}
+
+func (x *Hello) GetSupportsCompression() bool {
+	if x != nil {
+		return x.SupportsCompression
+	}
+	return false
 }
 
 type Peer struct {
@@ -1266,7 +1275,7 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12#\n" +
 	"\rmanifest_size\x18\x02 \x01(\x03R\fmanifestSize\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xc0\x02\n" +
+	"data_bytes\x18\x03 \x01(\x03R\tdataBytes\"\xf3\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x129\n" +
 	"\toperation\x18\x02 \x01(\x0e2\x1b.umbra.checkpoint.OperationR\toperation\x12\x16\n" +
@@ -1279,7 +1288,8 @@ const file_checkpoint_checkpointpb_checkpoint_proto_rawDesc = "" +
 	"join_token\x18\b \x01(\tR\tjoinToken\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x14 \x01(\fR\n" +
-	"capability\"4\n" +
+	"capability\x121\n" +
+	"\x14supports_compression\x18\t \x01(\bR\x13supportsCompression\"4\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"r\n" +
