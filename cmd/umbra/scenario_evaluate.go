@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"maps"
+	"os"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -12,7 +14,8 @@ import (
 )
 
 func newScenarioEvaluateCommand() *cobra.Command {
-	var delay time.Duration
+	var options evaluator.Options
+	var profilePath string
 	command := &cobra.Command{
 		Use:   "evaluate FILE",
 		Short: "Run the planner over a scenario in virtual time, and print its goodput",
@@ -21,25 +24,47 @@ the upper bound and a greedy baseline. No process is started, and fault events a
 		Example: "  umbra scenario evaluate wave.jsonl.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if delay < 0 || delay > time.Minute {
-				return newUsageError("--delay is %v, expected 0 to 1m", delay)
+			if options.Delay < 0 || options.Delay > time.Minute {
+				return newUsageError("--delay is %v, expected 0 to 1m", options.Delay)
 			}
-			report, err := evaluator.Evaluate(arguments[0], delay)
+			if profilePath != "" {
+				stopProfile, err := startCPUProfile(profilePath)
+				if err != nil {
+					return err
+				}
+				defer stopProfile()
+			}
+			report, err := evaluator.Evaluate(arguments[0], options)
 			if err != nil {
 				return err
 			}
 			return printResult(command, report, func(rows *table) { addEvaluationRows(rows, report) })
 		},
 	}
-	command.Flags().DurationVar(&delay, "delay", evaluator.DefaultDelay, "median delay of a message between the leader and an agent")
+	command.Flags().DurationVar(&options.Delay, "delay", evaluator.DefaultDelay, "median delay of a message between the leader and an agent")
+	command.Flags().BoolVar(&options.SkipsGreedy, "no-greedy", false, "leave out the greedy baseline, which is slow with a large backlog")
+	command.Flags().StringVar(&profilePath, "cpu-profile", "", "write a CPU profile to this `file`")
 	addJSONFlag(command)
 	return command
+}
+
+func startCPUProfile(path string) (stop func(), err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		_ = file.Close() // A truncated profile is refused when it is read.
+	}, pprof.StartCPUProfile(file)
 }
 
 func addEvaluationRows(rows *table, report *evaluator.Report) {
 	addNumber := func(label string, value float64) { rows.addField(label, fmt.Sprintf("%.3f", value)) }
 	addNumber("Goodput", report.Goodput)
-	addNumber("Greedy baseline", report.GreedyGoodput)
+	if report.GreedyGoodput > 0 {
+		addNumber("Greedy baseline", report.GreedyGoodput)
+	}
 	rows.addRow()
 	rows.addRow("SHARE OF THE POWER BUDGET")
 	use := report.BudgetUse
@@ -59,6 +84,8 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 		}
 	}
 	addNumber("Worst-served tenant", report.WorstTenantShare)
+	addNumber("Standard work of small tenants", report.SmallTenantWork.Share)
+	addNumber("Worst-served small tenant", report.WorstSmallTenant.Share)
 	rows.addRow()
 	rows.addRow("GUARDS")
 	for _, outcome := range slices.Sorted(maps.Keys(report.FirstOutcomes)) {
@@ -66,13 +93,19 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	}
 	addNumber("Deferrals with a reservation", report.ReservedDeferralShare)
 	addNumber("Reserved windows kept", report.WindowsKeptShare)
+	addNumber("Accurate estimated windows", report.AccurateEstimates.Share)
+	addNumber("Rejections warned of at once", report.WarnedRejections.Share)
+	addNumber("Correct warnings", report.CorrectWarnings.Share)
 	addNumber("Accepted tasks finished", report.AcceptedFinishShare)
 	addNumber("Accepted critical tasks finished", report.CriticalFinishShare)
 	rows.addField("Overdue tasks", fmt.Sprint(report.OverdueTasks))
 	addNumber("Decisions a task", report.DecisionsPerTask)
+	addNumber("Transactions a task", report.TransactionsPerTask)
+	rows.addField("Largest backlog", fmt.Sprint(report.MaxBacklog))
 	addNumber("Moves a task", report.MovesPerTask)
 	addNumber("Mean seconds to start", report.MeanSecondsToStart)
 	addNumber("Mean seconds of notice before a rejection", report.MeanRejectionNoticeSeconds)
 	addNumber("Planner microseconds a task", report.PlannerMicrosecondsPerTask)
+	addNumber("Planner cores in the busiest 10 s", report.PeakPlannerCores)
 	rows.addField("Fault events ignored", fmt.Sprint(report.IgnoredFaults))
 }

@@ -29,11 +29,41 @@ func newWaveCommand(name, summary string, options scenario.WaveOptions) *cobra.C
 	flags.Var(newFractionValue(&options.StatefulFraction), "stateful", "share of the tasks that have state")
 	flags.Var(newBytesValue(&options.StateBytes), "state", "mean state of a stateful task; 0 for no checkpoint traffic")
 	flags.Var(newSecondsValue(&options.KillLeaderAtSeconds), "kill-leader-at", "crash the leader at this time, for 10s")
+	flags.Var(newFractionValue(&options.PinnedFraction), "pinned", "share of the tasks that name one platform")
+	flags.Var(newFractionValue(&options.ArrayFraction), "arrays", "share of the tasks that come in job arrays")
+	flags.Var(newFractionValue(&options.SharedDeadlineFraction), "shared-deadlines", "share of the deadlines that are rounded up to a fifth of the run")
+	flags.Var(newFractionValue(&options.BurstFraction), "bursts", "share of the tasks that arrive in three bursts")
+	flags.Var(newFractionValue(&options.HeatCutFraction), "heat-cuts", "share of the platforms that lose 45% of their heat limit")
+	flags.Var(newFractionValue(&options.OscillatingFraction), "oscillating", "share of the platforms whose power limit oscillates")
+	flags.BoolVar(&options.IsFlat, "flat", false, "leave out the eclipse")
+	flags.BoolVar(&options.IsOpenEnded, "open-ended", false, "let arrivals, durations and deadlines ignore the end of the run")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) {
 		if !flags.Changed("rate") {
 			options.RequestsPerSecond *= float64(options.Fleet.CountCells()) / float64(defaultCellCount)
 		}
 		return scenario.GenerateWave(options)
+	})
+	return command
+}
+
+func newOverloadCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "overload", Short: "Long jobs fill the fleet, limits ramp down, and a backlog grows", Args: cobra.NoArgs,
+		Example: "  umbra scenario generate overload --platforms 400 --rate 4000 --output overload.jsonl.gz",
+	}
+	options, flags := scenario.NewOverloadOptions(), command.Flags()
+	defaultCellCount := options.Fleet.CountCells()
+	flags.Uint64Var(&options.Seed, "seed", options.Seed, "random seed")
+	flags.Var(newSecondsValue(&options.DurationSeconds), "duration", "length of the run")
+	flags.Float64Var(&options.RequestsPerSecond, "rate", options.RequestsPerSecond, "requests a second; the default scales with the number of cells")
+	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
+	flags.Var(newFractionValue(&options.PinnedFraction), "pinned", "share of the tasks that name one platform")
+	flags.Var(newFractionValue(&options.ArrayFraction), "arrays", "share of the tasks that come in job arrays")
+	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) {
+		if !flags.Changed("rate") {
+			options.RequestsPerSecond *= float64(options.Fleet.CountCells()) / float64(defaultCellCount)
+		}
+		return scenario.GenerateOverload(options)
 	})
 	return command
 }

@@ -19,6 +19,8 @@ const (
 	streamLimits = iota
 	streamTasks
 	streamPopularity
+	streamArrays
+	streamDisturbances
 )
 
 func newRandom(seed, stream uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, stream)) }

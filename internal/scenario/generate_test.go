@@ -145,3 +145,47 @@ func TestBacklogArrivesWhileCustomersHaveNoPower(t *testing.T) {
 		}
 	}
 }
+
+func TestOverloadOffersTheSameLoadAtAnyRate(t *testing.T) {
+	for _, rate := range []float64{120, 600} {
+		options := NewOverloadOptions()
+		options.Fleet.Platforms, options.RequestsPerSecond = 10, rate
+		scenario, err := GenerateOverload(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bound, err := ComputeBound(writeScenario(t, scenario))
+		if load := bound.Offered / bound.Budget; err != nil || load < 0.95 || load > 1.25 {
+			t.Errorf("rate=%g: offered load = %g, error %v, expected 0.95 to 1.25", rate, load, err)
+		}
+	}
+}
+
+func TestStampedeHasArraysBurstsAndSharedDeadlines(t *testing.T) {
+	options := NewStampedeOptions()
+	options.Fleet.CellsPerPlatform, options.RequestsPerSecond = 8, 200
+	scenario, err := GenerateWave(options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	writeScenario(t, scenario)
+	// The end of the run is a shared deadline of its own.
+	tasks := slices.DeleteFunc(listEvents[*Submit](scenario), func(task *Submit) bool { return task.At+task.DeadlineSeconds > 149 })
+	counts := map[string]float64{}
+	for index, task := range tasks[1:] {
+		if previous := tasks[index]; task.At == previous.At && task.Tenant == previous.Tenant && task.DurationSeconds == previous.DurationSeconds {
+			counts["arrays"]++
+		}
+		if math.Mod(task.At, 45) < 4.5 {
+			counts["bursts"]++
+		}
+		if math.Abs(math.Remainder(task.At+task.DeadlineSeconds, 30)) < 0.01 {
+			counts["shared deadlines"]++
+		}
+	}
+	for name, expected := range map[string]float64{"arrays": 0.7, "bursts": 0.6, "shared deadlines": 0.7} {
+		if share := counts[name] / float64(len(tasks)); math.Abs(share-expected) > 0.12 {
+			t.Errorf("share of tasks with %s = %.2f, expected about %g", name, share, expected)
+		}
+	}
+}

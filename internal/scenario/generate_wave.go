@@ -3,9 +3,9 @@ package scenario
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"math"
 	"math/rand/v2"
-	"strconv"
 )
 
 // WaveOptions configures GenerateWave.
@@ -26,6 +26,16 @@ type WaveOptions struct {
 	StateBytes       int64
 	// KillLeaderAtSeconds is when the leader crashes. Zero means never.
 	KillLeaderAtSeconds float64
+
+	// These fractions of the tasks name one platform, belong to a job array, have a deadline
+	// that others share, and arrive in one of burstCount bursts.
+	PinnedFraction, ArrayFraction, SharedDeadlineFraction, BurstFraction float64
+	// These fractions of the platforms get a deep heat cut, and a power limit that oscillates.
+	HeatCutFraction, OscillatingFraction float64
+	// IsFlat leaves out the eclipse, and the mild heat cuts that come with it.
+	IsFlat bool
+	// IsOpenEnded lets requests arrive until the end, and their durations and deadlines pass it.
+	IsOpenEnded bool
 }
 
 // NewWaveOptions returns the eclipse wave of the goodput and latency targets.
@@ -34,7 +44,7 @@ func NewWaveOptions() WaveOptions {
 	fleet.BackplaneBitsPerSecond = 100e6
 	return WaveOptions{
 		Fleet: fleet, Seed: 1, DurationSeconds: 150, RequestsPerSecond: 400, OfferedLoad: 1.2,
-		TenantCount: 3000, MinPowerWatts: 30, StatefulFraction: 0.1, StateBytes: 64 << 10,
+		TenantCount: 3000, MinPowerWatts: 30, StatefulFraction: 0.1, StateBytes: 64 << 10, PinnedFraction: 0.2,
 	}
 }
 
@@ -44,19 +54,33 @@ func NewDayOptions() WaveOptions {
 	fleet.Orbits = &Orbits{TimeScale: 1}
 	return WaveOptions{
 		Fleet: fleet, Seed: 1, DurationSeconds: 86400, RequestsPerSecond: 200_000 / (86400 * arrivalShare), OfferedLoad: 1.2,
-		TenantCount: 3000, MinPowerWatts: 12, StatefulFraction: 1, StateBytes: 21e9,
+		TenantCount: 3000, MinPowerWatts: 12, StatefulFraction: 1, StateBytes: 21e9, PinnedFraction: 0.2,
 	}
 }
 
-// arrivalShare is the part of a wave during which requests arrive.
-const arrivalShare = 0.9
+// NewStampedeOptions returns a wave in which most tasks come in arrays and bursts, and share a few deadlines.
+func NewStampedeOptions() WaveOptions {
+	options := NewWaveOptions()
+	options.OfferedLoad, options.BurstFraction = 1.5, 0.6
+	options.ArrayFraction, options.SharedDeadlineFraction = 0.7, 0.7
+	return options
+}
+
+const (
+	// arrivalShare is the part of a wave during which requests arrive.
+	arrivalShare = 0.9
+	// That part has burstCount periods, each of which begins with a burst of burstLengthShare of its length.
+	burstCount, burstLengthShare = 3, 0.1
+	// The shared deadlines divide the run into this many equal parts.
+	sharedDeadlineCount = 5
+)
 
 // GenerateWave returns a mixed workload under moving limits. docs/scenarios.md lists its distributions.
 func GenerateWave(options WaveOptions) (Scenario, error) {
 	if err := options.validate(); err != nil {
 		return Scenario{}, err
 	}
-	outline := Outline{Fleet: options.Fleet, Limits: options.generateLimits(), EndTime: ToDuration(options.DurationSeconds)}
+	outline := Outline{Fleet: options.Fleet, Limits: append(options.generateLimits(), options.generateDisturbances()...), EndTime: ToDuration(options.DurationSeconds)}
 	model, err := outline.NewLimitModel()
 	if err != nil {
 		return Scenario{}, err
@@ -88,17 +112,43 @@ func (o *WaveOptions) validate() error {
 		checkRange("stateful fraction", o.StatefulFraction, 0, 1),
 		checkRange("state bytes", float64(o.StateBytes), 0, 1e14),
 		checkRange("time of the leader kill in seconds", o.KillLeaderAtSeconds, 0, o.DurationSeconds),
+		checkRange("pinned fraction", o.PinnedFraction, 0, 1),
+		checkRange("array fraction", o.ArrayFraction, 0, 1),
+		checkRange("shared deadline fraction", o.SharedDeadlineFraction, 0, 1),
+		checkRange("burst fraction", o.BurstFraction, 0, 0.99),
+		checkRange("heat cut fraction", o.HeatCutFraction, 0, 1),
+		checkRange("oscillating fraction", o.OscillatingFraction, 0, 1),
 	))
 }
 
 func (o *WaveOptions) countTasks() float64 {
-	return math.Round(o.RequestsPerSecond * o.DurationSeconds * arrivalShare)
+	return math.Round(o.RequestsPerSecond * o.getArrivalSeconds())
+}
+
+func (o *WaveOptions) getArrivalSeconds() float64 {
+	if o.IsOpenEnded {
+		return o.DurationSeconds - 1
+	}
+	return o.DurationSeconds * arrivalShare
+}
+
+// getArrivalTime returns the time by which a share of the tasks has arrived, given as count out of total.
+func (o *WaveOptions) getArrivalTime(count, total float64) float64 {
+	if o.BurstFraction == 0 {
+		return o.getArrivalSeconds() * count / total
+	}
+	period, share := math.Modf(burstCount * count / total)
+	offset := burstLengthShare*min(1, share/o.BurstFraction) + (1-burstLengthShare)*max(0, share-o.BurstFraction)/(1-o.BurstFraction)
+	return o.getArrivalSeconds() * (period + offset) / burstCount
 }
 
 // generateLimits gives each platform one power cut and its restoration. Every
 // second cut is forecast, and a fifth of those forecasts is wrong. A quarter of
 // the platforms also lose heat capacity without notice.
 func (o *WaveOptions) generateLimits() []*Limit {
+	if o.IsFlat {
+		return nil
+	}
 	random := newRandom(o.Seed, streamLimits)
 	duration, ramp := o.DurationSeconds, roundToMillis(min(90, o.DurationSeconds/5))
 	var limits []*Limit
@@ -129,6 +179,29 @@ func (o *WaveOptions) generateLimits() []*Limit {
 	return limits
 }
 
+// generateDisturbances returns the deep heat cuts and the oscillations, none of which has notice.
+func (o *WaveOptions) generateDisturbances() []*Limit {
+	random, duration := newRandom(o.Seed, streamDisturbances), o.DurationSeconds
+	var limits []*Limit
+	for _, name := range listPlatformNames(o.Fleet) {
+		targets, start := []string{name}, duration*drawUniform(random, 0.1, 0.6)
+		if random.Float64() < o.HeatCutFraction {
+			limits = append(limits,
+				&Limit{Header: atTime(start), Targets: targets, HeatFactor: new(0.55), RampSeconds: roundToMillis(duration / 30)},
+				&Limit{Header: atTime(start + 0.3*duration), Targets: targets, HeatFactor: new(1.0), RampSeconds: roundToMillis(duration / 30)})
+		}
+		halfPeriod := duration * drawUniform(random, 0.01, 0.04)
+		if random.Float64() < o.OscillatingFraction {
+			for at := start / 2; at < 0.9*duration; at += 2 * halfPeriod {
+				limits = append(limits,
+					&Limit{Header: atTime(at), Targets: targets, PowerFactor: new(EclipsePowerFactor)},
+					&Limit{Header: atTime(at + halfPeriod), Targets: targets, PowerFactor: new(1.0)})
+			}
+		}
+	}
+	return limits
+}
+
 type waveWorkload struct {
 	WaveOptions
 	tenants, platformRanks zipf
@@ -142,9 +215,9 @@ func (w *waveWorkload) calibrate(wattSeconds float64) error {
 	sampleCount := int(min(w.countTasks(), 200_000))
 	w.medianSeconds = w.DurationSeconds / 10
 	for range 40 {
-		random, sum := newRandom(w.Seed, streamTasks), 0.0
-		for index := range sampleCount {
-			sum += w.drawTask(random, index, sampleCount).GetWattSeconds()
+		sum := 0.0
+		for task := range w.drawTasks(sampleCount) {
+			sum += task.GetWattSeconds()
 		}
 		correction := wattSeconds / (sum * w.countTasks() / float64(sampleCount))
 		if math.Abs(correction-1) < 0.002 {
@@ -156,10 +229,8 @@ func (w *waveWorkload) calibrate(wattSeconds float64) error {
 }
 
 func (w *waveWorkload) emitTasks(merger *eventMerger) {
-	random, followUps := newRandom(w.Seed, streamTasks), newRandom(^w.Seed, streamTasks)
-	taskCount := int(w.countTasks())
-	for index := range taskCount {
-		task := w.drawTask(random, index, taskCount)
+	followUps := newRandom(^w.Seed, streamTasks)
+	for task := range w.drawTasks(int(w.countTasks())) {
 		merger.scheduleApproval(&w.Fleet, task)
 		switch value := followUps.Float64(); {
 		case value < 0.01:
@@ -175,12 +246,15 @@ func (w *waveWorkload) emitTasks(merger *eventMerger) {
 	}
 }
 
-// drawTask draws the task that arrives in the index-th of count equal intervals.
-// Its deadline is never after the end of the run.
+func (w *waveWorkload) drawTasks(count int) iter.Seq[*Submit] {
+	return drawTasks(w.Seed, count, w.ArrayFraction, func(random *rand.Rand, index int) *Submit { return w.drawTask(random, index, count) })
+}
+
+// drawTask draws the index-th of count tasks. Unless IsOpenEnded, its deadline is never after the end of the run.
 func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 	task := &Submit{
-		Header:     atTime(w.DurationSeconds * arrivalShare * (float64(index) + random.Float64()) / float64(count)),
-		TaskKey:    TaskKey{formatTenantName(w.tenants.draw(random)), "task-" + strconv.Itoa(index)},
+		Header:     atTime(w.getArrivalTime(float64(index)+random.Float64(), float64(count))),
+		TaskKey:    TaskKey{Tenant: formatTenantName(w.tenants.draw(random))},
 		PowerWatts: math.Round(10*drawPareto(random, w.MinPowerWatts, w.Fleet.CellPowerWatts-w.Fleet.SafetyPowerWatts, 1.1)) / 10,
 		Priority:   drawPriority(random),
 	}
@@ -194,7 +268,7 @@ func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 	if random.Float64() < 0.5 {
 		task.MinPowerWatts = roundToMillis(task.PowerWatts * drawUniform(random, 0.4, 0.8))
 	}
-	if random.Float64() < 0.2 {
+	if random.Float64() < w.PinnedFraction {
 		task.Platforms = []string{FormatPlatformName(w.rankPlatforms[w.platformRanks.draw(random)])}
 	}
 	stateful, sizeFactor := random.Float64() < w.StatefulFraction, drawUniform(random, 0.1, 1.9)
@@ -208,8 +282,15 @@ func (w *waveWorkload) drawTask(random *rand.Rand, index, count int) *Submit {
 	}
 	margin := min(3, w.DurationSeconds/50)
 	remaining := w.DurationSeconds - task.At - 0.001
+	if w.IsOpenEnded {
+		remaining = w.DurationSeconds
+	}
 	longest := (remaining - margin) * drawUniform(random, 0.5, 0.9)
 	task.DurationSeconds = roundToMillis(min(longest, max(1, w.medianSeconds*math.Exp(random.NormFloat64()))))
 	task.DeadlineSeconds = roundToMillis(min(remaining, task.DurationSeconds*slackFactor+margin))
+	if w.SharedDeadlineFraction > 0 && random.Float64() < w.SharedDeadlineFraction {
+		spacing := w.DurationSeconds / sharedDeadlineCount
+		task.DeadlineSeconds = roundToMillis(min(remaining, spacing*math.Ceil((task.At+task.DeadlineSeconds)/spacing)-task.At))
+	}
 	return task
 }

@@ -35,13 +35,21 @@ const sampleCount = 600
 // maxTicksPerInstant, plus a tick for every ten live tasks, ends a run whose planner is in a livelock.
 const maxTicksPerInstant = 1_000
 
-// Evaluate runs the scenario at path. delay is the median time that a message takes between the leader and an agent.
-func Evaluate(path string, delay time.Duration) (*Report, error) {
+// Options configures Evaluate.
+type Options struct {
+	// Delay is the median time that a message takes between the leader and an agent.
+	Delay time.Duration
+	// SkipsGreedy leaves out the baseline, which sorts the whole backlog in each of its rounds.
+	SkipsGreedy bool
+}
+
+// Evaluate runs the scenario at path.
+func Evaluate(path string, options Options) (*Report, error) {
 	outline, err := scenario.ReadOutline(path)
 	if err != nil {
 		return nil, err
 	}
-	run, err := newRun(outline, delay)
+	run, err := newRun(outline, options.Delay)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +61,7 @@ func Evaluate(path string, delay time.Duration) (*Report, error) {
 	group.Go(func() error { return visitEvents(path, run.playEvent) })
 	group.Go(func() (err error) {
 		bound, err = scenario.ComputeBound(path)
-		if err == nil {
+		if err == nil && !options.SkipsGreedy {
 			greedyWattSeconds, err = runGreedy(path, outline)
 		}
 		return err
@@ -187,8 +195,11 @@ func (r *run) execute(command *ledgerpb.Command) {
 func (r *run) callPlanner(call func()) {
 	began := time.Now()
 	call()
-	r.statistics.plannerTime += time.Since(began)
+	busyTime := time.Since(began)
+	r.statistics.plannerTime += busyTime
+	r.statistics.windowTimes[r.getElapsed().Truncate(loadWindow)] += busyTime
 	for _, change := range r.planner.TakeChanges() {
+		r.statistics.transactionCount++
 		for index, task := range change.Transaction.Tasks {
 			r.statistics.observeTask(r.now, change.Tasks[index].Old, task)
 		}
@@ -220,6 +231,7 @@ func (r *run) deliverChange(change *ledger.Change) {
 // sampleBudget adds the present use of each cell's budget to the statistics.
 func (r *run) sampleBudget() {
 	isWorkWaiting := r.statistics.waitingCount > 0
+	r.statistics.backlog.add(float64(r.statistics.waitingCount), 1)
 	for _, cell := range r.cells {
 		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.getLoad(), isWorkWaiting)
 	}

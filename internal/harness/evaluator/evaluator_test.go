@@ -29,7 +29,7 @@ func evaluateWithDelay(t *testing.T, delay time.Duration, lines ...string) *Repo
 	if err := os.WriteFile(path, []byte(strings.Join(lines, "\n")), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	report, err := Evaluate(path, delay)
+	report, err := Evaluate(path, Options{Delay: delay})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -115,7 +115,8 @@ func TestWaveWithSurprisesBeatsGreedyAndRepeats(t *testing.T) {
 	}
 	use := report.BudgetUse
 	expectNear(t, "sum of the budget's shares", use.Finished+use.Unfinished+use.Padding+use.Unpublished+use.HeatBound+use.Fragmented+use.Idle, 1)
-	if repeated.PlannerMicrosecondsPerTask = report.PlannerMicrosecondsPerTask; !reflect.DeepEqual(report, repeated) {
+	repeated.PlannerMicrosecondsPerTask, repeated.PeakPlannerCores = report.PlannerMicrosecondsPerTask, report.PeakPlannerCores
+	if !reflect.DeepEqual(report, repeated) {
 		t.Errorf("second report = %+v, expected %+v", repeated, report)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
@@ -17,6 +18,7 @@ const (
 	windowTolerance = 1_000
 	// A tenant is ranked only with minTenantTasks tasks, below which its share is mostly chance.
 	minTenantTasks = 20
+	loadWindow     = 10 * time.Second
 )
 
 // Report is the result of an evaluation. A share of nothing is 1.
@@ -41,13 +43,20 @@ type Report struct {
 	FinishedByPriority map[string]float64 `json:"finished_by_priority"`
 	FinishedBySize     map[string]float64 `json:"finished_by_size"`
 	WorstTenantShare   float64            `json:"worst_tenant_share"`
+	quality.Figures
 
 	DecisionsPerTask           float64 `json:"decisions_per_task"`
 	MaxDecisions               uint64  `json:"max_decisions"`
 	MovesPerTask               float64 `json:"moves_per_task"`
 	MeanSecondsToStart         float64 `json:"mean_seconds_to_start"`
 	MeanRejectionNoticeSeconds float64 `json:"mean_rejection_notice_seconds"`
-	// PlannerMicrosecondsPerTask is the only figure that varies between runs of one file.
+	TransactionsPerTask        float64 `json:"transactions_per_task"`
+	// MeanBacklog and MaxBacklog count the deferred tasks.
+	MeanBacklog float64 `json:"mean_backlog"`
+	MaxBacklog  int     `json:"max_backlog"`
+	// The planner's times are the only figures that vary between runs of one file.
+	// PeakPlannerCores is its time in the busiest loadWindow, divided by that window.
+	PeakPlannerCores           float64 `json:"peak_planner_cores"`
 	PlannerMicrosecondsPerTask float64 `json:"planner_microseconds_per_task"`
 	IgnoredFaults              int     `json:"ignored_faults"`
 }
@@ -119,12 +128,20 @@ type statistics struct {
 	tenantTaskCounts                                                 map[string]int
 	budget, drawn, padding, unpublished, heatBound, fragmented, idle float64
 	plannerTime                                                      time.Duration
-	ignoredFaultCount                                                int
+	// windowTimes holds the planner's time in each loadWindow.
+	windowTimes      map[time.Duration]time.Duration
+	transactionCount int
+	backlog          mean
+	// firstDecisions holds, by task id, the first decisions of the unfinished tasks.
+	firstDecisions    map[uint64]quality.Task
+	quality           quality.Counter
+	ignoredFaultCount int
 }
 
 func newStatistics() *statistics {
 	return &statistics{
 		Report: Report{FirstOutcomes: map[string]int{}}, windowStarts: map[uint64][]int64{},
+		windowTimes: map[time.Duration]time.Duration{}, firstDecisions: map[uint64]quality.Task{},
 		byPriority: groupMeans{}, bySize: groupMeans{}, byTenant: groupMeans{}, tenantTaskCounts: map[string]int{},
 	}
 }
@@ -143,6 +160,11 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 	s.waitingCount += countWaiting(task) - countWaiting(old)
 	if old == nil {
 		s.TaskCount++
+		s.MaxBacklog = max(s.MaxBacklog, s.waitingCount)
+		s.firstDecisions[task.Id] = quality.Task{
+			DecidedAt: toElapsed(now), WindowStart: toElapsed(decision.WindowStart), IsDeferred: isDeferred, IsReserved: decision.WindowReserved,
+			IsRejectedInitially: task.Status == ledgerpb.Status_STATUS_REJECTED,
+		}
 		s.FirstOutcomes[decision.Outcome.String()]++
 		if isDeferred {
 			s.reservedDeferrals.addOutcome(decision.WindowReserved, 1)
@@ -174,6 +196,8 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	s.decisions.add(float64(task.Decision.Version), 1)
 	s.MaxDecisions = max(s.MaxDecisions, task.Decision.Version)
 	s.moves.add(float64(task.MoveCount), 1)
+	outcome := s.firstDecisions[task.Id]
+	delete(s.firstDecisions, task.Id)
 	if task.Status == ledgerpb.Status_STATUS_CANCELLED {
 		return
 	}
@@ -198,6 +222,13 @@ func (s *statistics) observeOutcome(now int64, task *ledgerpb.Task) {
 	s.bySize.addOutcome(classifySize(spec.Power), isInTime, wattSeconds)
 	s.byTenant.addOutcome(task.Tenant, isInTime, wattSeconds)
 	s.tenantTaskCounts[task.Tenant]++
+	outcome.Tenant, outcome.WattSeconds = task.Tenant, wattSeconds
+	outcome.IsStandard = spec.Priority == umbrav1.Priority_PRIORITY_STANDARD
+	outcome.Duration, outcome.Deadline = time.Duration(spec.Duration)*time.Millisecond, toElapsed(spec.Deadline)
+	outcome.HasStarted, outcome.StartedAt = task.StartedAt != 0, toElapsed(task.StartedAt)
+	outcome.IsRejected, outcome.IsFinishedInTime = task.Status == ledgerpb.Status_STATUS_REJECTED, isInTime
+	outcome.IsOpen = !ledger.IsFinished(task) && spec.Deadline > now
+	s.quality.AddTask(outcome)
 }
 
 func classifySize(power int64) string {
@@ -245,5 +276,10 @@ func (s *statistics) newReport(bound scenario.Bound, greedyWattSeconds float64) 
 	report.DecisionsPerTask, report.MovesPerTask = s.decisions.getValue(), s.moves.getValue()
 	report.MeanSecondsToStart, report.MeanRejectionNoticeSeconds = s.startDelays.getValue(), s.rejectionNotices.getValue()
 	report.PlannerMicrosecondsPerTask = float64(s.plannerTime.Microseconds()) / float64(max(1, s.TaskCount))
+	for _, busyTime := range s.windowTimes {
+		report.PeakPlannerCores = max(report.PeakPlannerCores, busyTime.Seconds()/loadWindow.Seconds())
+	}
+	report.TransactionsPerTask = float64(s.transactionCount) / float64(max(1, s.TaskCount))
+	report.Figures, report.MeanBacklog = s.quality.Summarize(), s.backlog.getValue()
 	return &report
 }

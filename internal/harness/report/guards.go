@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
@@ -16,6 +17,7 @@ const (
 	minTenantTasks   = 20
 	worstTenantCount = 10
 	criticalPriority = "PRIORITY_CRITICAL"
+	standardPriority = "PRIORITY_STANDARD"
 )
 
 // Guards are the figures that keep a good goodput or latency from hiding a bad service.
@@ -36,6 +38,7 @@ type Guards struct {
 	GoodputByPriority map[string]*Service `json:"goodput_by_priority"`
 	GoodputBySize     map[string]*Service `json:"goodput_by_size"`
 	WorstTenants      []*Service          `json:"worst_tenants"`
+	quality.Figures
 
 	DecisionsPerTask   Distribution `json:"decisions_per_task"`
 	MovesPerTask       Distribution `json:"moves_per_task"`
@@ -70,6 +73,7 @@ func (f fraction) getShare() *float64 { return computeShare(f.heldCount, f.tried
 
 type guardCounts struct {
 	Guards
+	quality                                                      quality.Counter
 	total                                                        Service
 	tenants                                                      map[string]*Service
 	reserved, accepted, critical, windows                        fraction
@@ -116,7 +120,7 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	if last.State == history.StateCancelled {
 		return
 	}
-	g.observeWaiting(task, revisions, end)
+	startTime := g.observeWaiting(task, revisions, end)
 	isFinishedInTime := last.State == history.StateSucceeded && last.FinishedAt <= request.Deadline
 	wasAccepted := slices.ContainsFunc(revisions, func(revision *history.Revision) bool { return revision.Decision.IsAccepting() })
 	if wasAccepted && (last.IsFinished() || request.Deadline <= end) {
@@ -125,6 +129,13 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 		}
 	}
 	wattSeconds := float64(request.Power) / 1000 * request.Duration.Seconds()
+	g.quality.AddTask(quality.Task{
+		Tenant: task.Tenant, WattSeconds: wattSeconds, IsStandard: request.Priority == standardPriority, Duration: request.Duration, Deadline: request.Deadline,
+		DecidedAt: first.Time, WindowStart: first.Decision.WindowStart, IsDeferred: first.Decision.Outcome == history.OutcomeDeferred,
+		IsReserved: first.Decision.IsReserved, IsRejectedInitially: first.State == history.StateRejected,
+		StartedAt: startTime, HasStarted: startTime != history.Never, IsRejected: last.State == history.StateRejected,
+		IsFinishedInTime: isFinishedInTime, IsOpen: !last.IsFinished() && request.Deadline > end,
+	})
 	for _, service := range []*Service{&g.total, getService(g.tenants, task.Tenant),
 		getService(g.GoodputByPriority, request.Priority), getService(g.GoodputBySize, classifySize(request.Power))} {
 		service.Tasks++
@@ -134,8 +145,8 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	}
 }
 
-// observeWaiting counts what happened while the task had no instance.
-func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Revision, end time.Duration) {
+// observeWaiting counts what happened while the task had no instance, and returns when it got one, or history.Never.
+func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Revision, end time.Duration) time.Duration {
 	deadline, last := task.FirstSubmit.Request.Deadline, revisions[len(revisions)-1]
 	startTime := history.Never
 	if index := slices.IndexFunc(revisions, (*history.Revision).IsStarted); index >= 0 {
@@ -157,6 +168,7 @@ func (g *guardCounts) observeWaiting(task *history.Task, revisions []*history.Re
 		}
 		countedVersion = decision.Version
 	}
+	return startTime
 }
 
 // observeCheckpointAges counts the age of each resume point when it is replaced.
@@ -176,6 +188,7 @@ func (g *guardCounts) observeCheckpointAges(revisions []*history.Revision, reque
 
 func (g *guardCounts) summarize() Guards {
 	guards := g.Guards
+	guards.Figures = g.quality.Summarize()
 	guards.ReservedShare, guards.WindowsKeptShare = g.reserved.getShare(), g.windows.getShare()
 	guards.AcceptedFinishShare, guards.CriticalFinishShare = g.accepted.getShare(), g.critical.getShare()
 	guards.DecisionsPerTask, guards.MovesPerTask = g.decisions.summarize(), g.moves.summarize()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/base/units"
+	"github.com/kobalt-orbital/umbra/internal/harness/quality"
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
@@ -56,6 +57,13 @@ func (r *Report) WriteSummary(output io.Writer) {
 		FormatMilliseconds(&latency.P99), FormatMilliseconds(&latency.WorstWindowP99), FormatMilliseconds(&latency.Max), FormatMilliseconds(new(r.MaxUnavailableSeconds*1000)))
 	printRow("Goodput", "%s of the bound; finished %s of accepted and %s of accepted critical tasks; kept %s of windows",
 		formatShare(r.Goodput), formatShare(r.AcceptedFinishShare), formatShare(r.CriticalFinishShare), formatShare(r.WindowsKeptShare))
+	var classes []string
+	for _, priority := range slices.Sorted(maps.Keys(r.GoodputByPriority)) {
+		classes = append(classes, formatShare(r.GoodputByPriority[priority].Share)+" of "+strings.ToLower(strings.TrimPrefix(priority, "PRIORITY_")))
+	}
+	printRow("Finished", "%s work; %s of small tenants' standard work", strings.Join(classes, ", "), formatCounted(r.SmallTenantWork))
+	printRow("Estimates", "%s of estimated starts were accurate; %s of rejected tasks were warned at once; %s of warnings were right",
+		formatCounted(r.AccurateEstimates), formatCounted(r.WarnedRejections), formatCounted(r.CorrectWarnings))
 	for _, step := range r.LimitSteps[:min(len(r.LimitSteps), maxPrintedLimitSteps)] {
 		if step.IsCut {
 			printRow("Cut", "at %.6g s on %d cells: commit acknowledged in %s and watched in %s, draw within the limit in %s",
@@ -106,6 +114,13 @@ func FormatMilliseconds(milliseconds *float64) string {
 		return "infinite time"
 	}
 	return fmt.Sprintf("%.1f ms", *milliseconds)
+}
+
+func formatCounted(share quality.Share) string {
+	if share.Count == 0 {
+		return formatShare(nil)
+	}
+	return formatShare(&share.Share)
 }
 
 func formatShare(share *float64) string {
