@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// initialSilenceTimeout is several round trips between continents, and ends before an election does.
-	initialSilenceTimeout = 400 * time.Millisecond
+	// The first silence timeout of a quick call is minSilenceTimeout, which ends before an election does, plus four
+	// times the recent latency. maxSilenceTimeout bounds it, and is several round trips between continents.
+	minSilenceTimeout = 100 * time.Millisecond
+	maxSilenceTimeout = 400 * time.Millisecond
 	// bulkSilenceTimeout applies to calls whose answer may be large.
 	bulkSilenceTimeout = 2 * time.Second
 	// administrationSilenceTimeout applies to calls that wait for other servers or for cells.
@@ -102,7 +104,7 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		startedAt:            c.pool.readClock(),
 		wasAnyShardAnswering: shard != noShard && c.pool.isAnyShardAnswering(),
 		finished:             make(chan *attempt),
-		silenceTimeout:       selectSilenceTimeout(method, request),
+		silenceTimeout:       selectSilenceTimeout(method, request, c.pool.computeSilenceTimeout()),
 	}
 	call.timer = time.NewTimer(call.silenceTimeout)
 	defer call.timer.Stop()
@@ -110,6 +112,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 	cancelAttempts()
 	if call.isStalled {
 		c.pool.stalledCallCount.Add(-1)
+	}
+	if err == nil {
+		c.pool.recordLatency(call.startedAt)
 	}
 	if err == nil && call.shard != noShard {
 		c.pool.lastShardAnswerAt.Store(c.pool.readClock())
@@ -135,6 +140,7 @@ func (u *unaryCall) awaitAnswer(ctx context.Context) (proto.Message, error) {
 				return nil, u.explainInterruption(ended.err)
 			}
 			if !IsRetryable(ended.err) {
+				u.route.recordAnswer(ended.server)
 				u.pool.recordAnswer(ended.server, ended.trailer)
 				if len(ended.trailer[ForwardedTrailer]) > 0 {
 					u.client.refreshRoutes()
@@ -262,7 +268,7 @@ func (u *unaryCall) explainInterruption(interruption error) error {
 	return interruption
 }
 
-func selectSilenceTimeout(method string, request any) time.Duration {
+func selectSilenceTimeout(method string, request any, quickTimeout time.Duration) time.Duration {
 	var uploadTime time.Duration
 	if message, ok := request.(proto.Message); ok && method != umbrav1.TaskService_SubmitTask_FullMethodName {
 		uploadTime = time.Duration(proto.Size(message)) * time.Second / slowLinkBytesPerSecond
@@ -271,10 +277,10 @@ func selectSilenceTimeout(method string, request any) time.Duration {
 	case strings.Contains(method, "/List") || method == umbrav1.ClusterService_GetCluster_FullMethodName:
 		return bulkSilenceTimeout
 	case strings.HasPrefix(method, "/umbra.v1.TaskService/") || strings.HasPrefix(method, "/umbra.v1.FleetService/"):
-		return initialSilenceTimeout + uploadTime
+		return quickTimeout + uploadTime
 	case method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName:
 		// A cut must commit within seconds, so a publisher gets no extra time.
-		return initialSilenceTimeout
+		return quickTimeout
 	default:
 		return administrationSilenceTimeout + uploadTime
 	}

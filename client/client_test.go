@@ -27,9 +27,12 @@ import (
 // fakeServer answers with the functions that a test sets.
 type fakeServer struct {
 	umbrav1.UnimplementedTaskServiceServer
-	address    string
-	callCount  atomic.Int64
-	getTask    func(context.Context) (*umbrav1.Task, error)
+	address   string
+	callCount atomic.Int64
+	getTask   func(context.Context) (*umbrav1.Task, error)
+	getRoutes func() *umbrav1.GetRoutesResponse
+	// isPaused makes SubmitTasks answer nothing.
+	isPaused   bool
 	submitTask func(*umbrav1.SubmitTaskRequest) error
 	watch      func(cursor string, send func(revision uint64, state umbrav1.TaskState)) error
 }

@@ -54,7 +54,9 @@ type endpointPool struct {
 	lastTrialAt       atomic.Int64
 	lastShardAnswerAt atomic.Int64
 	stalledCallCount  atomic.Int64
-	resendCredits     chan struct{}
+	// latency is a moving average over the answered calls, in nanoseconds.
+	latency       atomic.Int64
+	resendCredits chan struct{}
 	// epoch lies one quarantinePeriod in the past, so a zero time is long ago.
 	epoch time.Time
 	// stopRefresh ends the refresh of the revocation lists.
@@ -83,6 +85,7 @@ func newEndpointPool(addresses []string, tlsConfig *tls.Config, extraOptions []g
 	pool := &endpointPool{epoch: time.Now().Add(-quarantinePeriod)}
 	pool.resendCredits = make(chan struct{}, maxResendCredits)
 	pool.addResendCredits(maxResendCredits)
+	pool.latency.Store(int64(maxSilenceTimeout / 4))
 	options := append(NewDialOptions(tlsConfig), extraOptions...)
 	ctx, cancel := context.WithCancel(context.Background())
 	pool.stopRefresh = cancel
@@ -117,6 +120,16 @@ func (p *endpointPool) close() error {
 }
 
 func (p *endpointPool) readClock() int64 { return int64(time.Since(p.epoch)) }
+
+// recordLatency notes the answer to the call that began at startTime. It may lose a concurrent sample.
+func (p *endpointPool) recordLatency(startTime int64) {
+	latency, sample := p.latency.Load(), min(p.readClock()-startTime, int64(maxSilenceTimeout))
+	p.latency.Store(latency + (sample-latency)/8)
+}
+
+func (p *endpointPool) computeSilenceTimeout() time.Duration {
+	return min(minSilenceTimeout+4*time.Duration(p.latency.Load()), maxSilenceTimeout)
+}
 
 func (p *endpointPool) isStalledSince(startTime int64) bool {
 	return p.readClock()-startTime >= int64(stallTimeout)

@@ -36,6 +36,13 @@ type route struct {
 	failedAt atomic.Int64
 }
 
+// recordAnswer ends the quarantine of a leader that was only slow. r may be nil.
+func (r *route) recordAnswer(server *endpoint) {
+	if r != nil && r.server == server && r.failedAt.Load() != 0 {
+		r.failedAt.Store(0)
+	}
+}
+
 // tokenRoutes is the part of routing that depends on a client's token.
 type tokenRoutes struct {
 	// tenant is nil until the routes have been fetched with the token.
@@ -117,7 +124,13 @@ func (c *Client) fetchRoutes(ctx context.Context) {
 	defer cancel()
 	response, err := c.Tasks.GetRoutes(ctx, &umbrav1.GetRoutesRequest{})
 	c.tokenRoutes.fetchedAt.Store(c.pool.readClock())
-	if err == nil && len(response.Slots) == slot.Count && int(slices.Max(response.Slots)) < len(response.Leaders) {
+	if err == nil {
+		c.acceptRoutes(response)
+	}
+}
+
+func (c *Client) acceptRoutes(response *umbrav1.GetRoutesResponse) {
+	if len(response.Slots) == slot.Count && int(slices.Max(response.Slots)) < len(response.Leaders) {
 		c.tokenRoutes.tenant.Store(&response.Tenant)
 		c.pool.replaceRoutes(response)
 	}

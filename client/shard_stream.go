@@ -18,7 +18,7 @@ import (
 const (
 	maxStreamBatchRequests = 1024
 	// probeDelay is the silence after which a stream asks whether its server still leads the shard.
-	probeDelay = 200 * time.Millisecond
+	probeDelay = 100 * time.Millisecond
 	// maxSilenceDoublings bounds the timeout of that probe at about 13 s.
 	maxSilenceDoublings = 5
 )
@@ -102,6 +102,9 @@ type shardStream struct {
 	call umbrav1.TaskService_SubmitTasksClient
 	// unavailableSince belongs to the receiver. It is an offset from endpointPool.epoch, or 0.
 	unavailableSince int64
+	responseCount    atomic.Uint64
+	// isPolling is true while pollForSuccessor runs.
+	isPolling atomic.Bool
 
 	mutex sync.Mutex
 	// pending holds the requests from the oldest unanswered one on, with nil for those answered.
@@ -124,7 +127,10 @@ func (q *shardQueue) newStream(leader *route) *shardStream {
 
 // probeServer ends a silent stream, unless its server is only busy: resending would then add to the load.
 func (s *shardStream) probeServer() {
-	ctx, cancel := context.WithTimeout(s.ctx, initialSilenceTimeout<<min(s.queue.silenceCount.Load(), maxSilenceDoublings))
+	if s.route != nil && !s.isPolling.Swap(true) {
+		go s.pollForSuccessor()
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, maxSilenceTimeout<<min(s.queue.silenceCount.Load(), maxSilenceDoublings))
 	defer cancel()
 	routes, err := umbrav1.NewTaskServiceClient(s.server.connection).GetRoutes(ctx, &umbrav1.GetRoutesRequest{}, s.queue.client.token)
 	// Only overload says that a server which fails the probe is alive.
@@ -198,6 +204,7 @@ func (s *shardStream) receiveResults() error {
 			return err
 		}
 		s.queue.silenceCount.Store(0)
+		s.responseCount.Add(1)
 		answered, err := s.takeAnswered(response.Results)
 		s.trackAvailability(answered)
 		s.queue.settleSubmissions(answered)
@@ -220,7 +227,7 @@ func (s *shardStream) trackAvailability(answered []*Submission) {
 	case s.unavailableSince == 0:
 		s.unavailableSince = now
 		s.queue.outage.Store(new(answered[0].Err))
-	case now-s.unavailableSince > int64(initialSilenceTimeout):
+	case now-s.unavailableSince > int64(maxSilenceTimeout):
 		s.cancel(errSilent)
 	}
 }

@@ -23,6 +23,7 @@
 // upgrade, and run the simulation. Its own log is at the debug level.
 //
 //   - A follower that is never ticked keeps its leader's lease until ForgetLeader, and draws no random timeout that matters.
+//   - A pre-vote response needs no sync, although Raft queues it behind one ([Node.queueAppend]).
 //   - A vote response may be stepped late, this replica's own included ([Node.finishRoundIfWon]).
 //   - Any message with a higher term, MsgForgetLeader included, makes a replica a follower in that term ([Node.raiseTerm]).
 //   - A heartbeat from raft.None advances the commit index and sets no leader ([Node.commitNewestMembership]).

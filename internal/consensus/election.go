@@ -38,6 +38,8 @@ type election struct {
 	// ignoredPreVote is the latest one that arrived while this replica still had a leader.
 	ignoredPreVote *raftpb.Message
 	campaignAt     time.Duration
+	// awaitedTerm is the last term for whose candidate campaignAt was postponed.
+	awaitedTerm uint64
 	// preVoteInterval and voteTimeout grow with each failed attempt.
 	preVoteInterval time.Duration
 	voteTimeout     time.Duration
@@ -60,8 +62,9 @@ func (n *Node) tickElection() {
 	switch {
 	case n.recovery.state == RecoveryProbing:
 	case n.leader != "":
-		deadline := n.election.probeDeadline
-		if n.uptime-n.election.leaderMessageAt >= electionTimeout || deadline != 0 && n.uptime >= deadline {
+		deadline, timeout := n.election.probeDeadline, n.computeLeaderTimeout()
+		if n.uptime-n.election.leaderMessageAt >= timeout || deadline != 0 && n.uptime >= deadline {
+			n.logger.Info("the leader does not respond", "leader", n.leader, "timeout", timeout)
 			n.forgetLeader()
 		}
 	default:
@@ -162,6 +165,16 @@ func (n *Node) adjustCampaignTime(request *raftpb.Message) {
 			n.advanceRaft()
 			election.campaignAt = max(election.campaignAt, n.uptime+n.extendVoteTimeout())
 		}
+	}
+}
+
+// waitForCandidate postpones this replica's campaign, once a term, for the syncs of a peer's election. The
+// peer's vote request waits for its disk, so on slow disks a competing campaign would otherwise precede it.
+func (n *Node) waitForCandidate(pong *consensuspb.Pong) {
+	election := &n.election
+	if pong.GetCandidate() && pong.GetTerm() >= n.state.Term && pong.GetTerm() > election.awaitedTerm {
+		election.awaitedTerm = pong.GetTerm()
+		election.campaignAt = max(election.campaignAt, n.uptime+2*time.Duration(pong.GetWriteNanoseconds())+2*n.writes.recentDuration)
 	}
 }
 

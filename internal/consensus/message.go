@@ -99,6 +99,7 @@ func (n *Node) stepPeerMessage(message Message) {
 	request := message.Raft
 	switch request.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		n.recordLeaderMessage(n.peers.getPeer(message.From))
 		if request.GetTerm() >= n.state.Term {
 			n.election.leaderMessageAt = n.uptime
 		}

@@ -22,8 +22,9 @@ const TickInterval = 10 * time.Millisecond
 
 // Timeouts are measured in uptime: time during which the process was not scheduled does not count toward peer timeouts.
 const (
-	maxTickCredit      = 50 * time.Millisecond
-	heartbeatInterval  = 50 * time.Millisecond
+	maxTickCredit     = 50 * time.Millisecond
+	heartbeatInterval = 30 * time.Millisecond
+	// electionTimeout is the upper bound of computeLeaderTimeout.
 	electionTimeout    = 700 * time.Millisecond
 	pingInterval       = 100 * time.Millisecond
 	peerTimeout        = 2 * time.Second
@@ -123,6 +124,7 @@ type Node struct {
 	peers         peerSet
 	recovery      recovery
 	election      election
+	detector      failureDetector
 	leadership    leadership
 	clock         clockMonitor
 	reads         readQueue
@@ -143,6 +145,7 @@ func OpenNode(config NodeConfig) (*Node, error) {
 		name:       config.Name,
 		logger:     config.Logger,
 		random:     rand.New(rand.NewPCG(config.Seed, uint64(config.Group))),
+		detector:   failureDetector{peakDelay: initialPeakDelay},
 		lastTickAt: config.Clock().Monotonic,
 	}
 	err := n.loadLog(config.Durable)
@@ -199,7 +202,10 @@ func (n *Node) Close() error { return n.storage.log.Close() }
 // Tick advances the timers.
 func (n *Node) Tick() {
 	now := n.config.Clock()
-	n.uptime += min(now.Monotonic-n.lastTickAt, maxTickCredit)
+	elapsed := now.Monotonic - n.lastTickAt
+	n.uptime += min(elapsed, maxTickCredit)
+	n.detector.decayPeak(min(elapsed, maxTickCredit))
+	n.detector.recordInterval(elapsed, TickInterval)
 	n.lastTickAt, n.storage.readBackBytes = now.Monotonic, 0
 
 	n.adoptNewGeneration()

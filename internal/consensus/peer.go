@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
@@ -28,6 +29,8 @@ type peer struct {
 	header     *consensuspb.Header
 	pong       *consensuspb.Pong
 	lastPongAt time.Duration
+	// lastLeaderMessageAt is the uptime at its last append or heartbeat, or 0.
+	lastLeaderMessageAt time.Duration
 	// isOutdated says that the peer has probably stopped or restarted since that answer.
 	isOutdated bool
 	// roundTrip is an estimate that falls at once and rises slowly.
@@ -103,6 +106,7 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 		Term:                 n.state.Term,
 		LastIndex:            n.last.Index,
 		LastTerm:             n.last.Term,
+		Candidate:            n.role == raft.StateCandidate,
 		Leading:              n.isLeader(),
 		WallUnixNanoseconds:  now.WallUnixNanoseconds,
 		ClockStepNanoseconds: int64(n.clock.measureStep(now.getWallOrigin())),
@@ -157,6 +161,7 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 		n.checkClock(now)
 	}
 	n.checkConfirmation()
+	n.waitForCandidate(pong)
 	n.compareWithLeader(pong)
 	n.replaceLostLog(from)
 	if from.snapshotBytes > 0 && (!n.isLeader() || n.isCaughtUp(from.name)) {

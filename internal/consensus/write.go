@@ -68,7 +68,15 @@ func (n *Node) queueStateWrite() {
 // queueAppend turns a MsgStorageAppend into updates. A change of the commit index
 // alone is not worth a sync; it is saved with the next entries.
 func (n *Node) queueAppend(request *raftpb.Message, mustSync bool) {
-	update := logUpdate{responses: request.GetResponses()}
+	var update logUpdate
+	var preVotes []*raftpb.Message
+	for _, response := range request.GetResponses() {
+		if response.GetType() == raftpb.MsgPreVoteResp {
+			preVotes = append(preVotes, response)
+		} else {
+			update.responses = append(update.responses, response)
+		}
+	}
 	if snapshot := request.GetSnapshot(); snapshot != nil {
 		base := n.acceptSnapshot(snapshot)
 		n.writes.updates = append(n.writes.updates, logUpdate{records: []wal.Record{{Type: recordSnapshotIntent, Payload: base}}})
@@ -82,6 +90,8 @@ func (n *Node) queueAppend(request *raftpb.Message, mustSync bool) {
 		update.records = append(update.records, n.encodeState())
 	}
 	n.writes.updates = append(n.writes.updates, update)
+	// A pre-vote promises nothing, so it need not wait for the writes before it.
+	n.releaseResponses(preVotes)
 }
 
 // releaseLeadingResponses releases the responses that wait for no write. It

@@ -470,8 +470,10 @@ type Pong struct {
 	WriteNanoseconds int64 `protobuf:"varint,14,opt,name=write_nanoseconds,json=writeNanoseconds,proto3" json:"write_nanoseconds,omitempty"`
 	// The sender's wall clock minus its trusted time.
 	ClockStepNanoseconds int64 `protobuf:"varint,15,opt,name=clock_step_nanoseconds,json=clockStepNanoseconds,proto3" json:"clock_step_nanoseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sender has won a pre-vote, and is a candidate in term.
+	Candidate     bool `protobuf:"varint,16,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -609,6 +611,13 @@ func (x *Pong) GetClockStepNanoseconds() int64 {
 	return 0
 }
 
+func (x *Pong) GetCandidate() bool {
+	if x != nil {
+		return x.Candidate
+	}
+	return false
+}
+
 // StepDown says that the sender no longer leads the term.
 type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -742,7 +751,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xd0\x04\n" +
+	"membership\"\xee\x04\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -764,7 +773,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\r \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
 	"membership\x12+\n" +
 	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\x124\n" +
-	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\"\x1e\n" +
+	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\x12\x1c\n" +
+	"\tcandidate\x18\x10 \x01(\bR\tcandidate\"\x1e\n" +
 	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +

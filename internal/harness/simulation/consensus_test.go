@@ -93,6 +93,29 @@ func TestSilentPartitionElectsSuccessorWithinOneSecond(t *testing.T) {
 	})
 }
 
+func TestPausedLeaderOfQuietGroupIsReplacedWithin200Milliseconds(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		c.runFor(15 * time.Second)
+		leader.server.process.Pause(time.Second)
+		c.runFor(200 * time.Millisecond)
+		hasSuccessor := slices.ContainsFunc(c.listFollowers(leader), func(s *server) bool { return s.replicas[0].readyTerm > leader.readyTerm })
+		c.require(hasSuccessor, "no follower is the ready leader 200 ms after the pause")
+	})
+}
+
+// Each pause is beyond the minimum timeout from the fourth on, and within what the earlier ones suggest.
+func TestLeaderWithGrowingDelaysCausesNoElection(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		expectedTerm := leader.readyTerm
+		c.runFor(15 * time.Second)
+		for _, milliseconds := range []time.Duration{80, 100, 120, 200, 300, 600, 100, 400} {
+			leader.server.process.Pause(milliseconds * time.Millisecond)
+			c.runFor(time.Second)
+		}
+		c.require(leader.readyTerm == expectedTerm, "readyTerm = %d, expected %d", leader.readyTerm, expectedTerm)
+	})
+}
+
 func TestSlowNetworkPausesAndRestartsCauseNoElection(t *testing.T) {
 	runScript(t, 40*time.Millisecond, func(c scriptedCluster, leader *replica) {
 		expectedTerm := leader.readyTerm

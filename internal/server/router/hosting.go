@@ -37,7 +37,7 @@ func (r *Router) openReplica(route *route, config shard.Config) error {
 	route.replicaConfig = &config
 	route.replica.Store(replica)
 	go r.superviseReplica(route, replica)
-	go r.maintainLinks(config.ID, replica.Stopped())
+	go r.announceElections(config.ID, replica)
 	return nil
 }
 

@@ -12,8 +12,8 @@ import (
 
 const (
 	linkHeartbeatInterval = 100 * time.Millisecond
-	// linkTimeout is the silence after which a link counts as broken. It is how
-	// a server that does not host a shard notices that the leader is cut off.
+	// linkTimeout is the silence after which a link counts as broken. A call
+	// leaves a leader sooner if a successor is elected.
 	linkTimeout = 700 * time.Millisecond
 	// linkRepairInterval is how soon a broken link to a possible leader is replaced.
 	linkRepairInterval = 500 * time.Millisecond
@@ -30,6 +30,8 @@ type linkKey struct {
 type link struct {
 	ctx   context.Context
 	calls *outbox[*shardpb.Call]
+	// onElection is called when the server announces that it leads a shard.
+	onElection func(shardID uint32)
 
 	mutex   sync.Mutex
 	lastID  uint64
@@ -47,6 +49,11 @@ func (r *Router) getLink(key linkKey) *link {
 		}
 		ctx, cancel := context.WithCancel(r.lifetime)
 		l := &link{ctx: ctx, calls: newOutbox[*shardpb.Call](), waiters: map[uint64]chan *shardpb.Answer{}, isSuspect: found}
+		l.onElection = func(shardID uint32) {
+			if !key.isForReads {
+				r.getRoute(shardID).recordElection(key.serverName)
+			}
+		}
 		if found && r.links.CompareAndSwap(key, value, l) || !found && r.storeFirstLink(key, l) {
 			go func() {
 				defer cancel()
@@ -60,18 +67,13 @@ func (r *Router) getLink(key linkKey) *link {
 }
 
 // maintainLinks keeps a link for commands open to every other server that hosts the
-// shard, until stopped is closed. The first call to a new leader then waits for no handshake.
-func (r *Router) maintainLinks(shardID uint32, stopped <-chan struct{}) {
-	for {
+// shard. A new leader announces itself on it, and its first call waits for no handshake.
+func (r *Router) maintainLinks(shardID uint32) {
+	for isLive := true; isLive; isLive = sleepUntil(r.lifetime, linkRepairInterval, nil) {
 		for _, serverName := range r.config.ListReplicas(shardID) {
 			if serverName != r.config.Name {
 				r.getLink(linkKey{serverName: serverName})
 			}
-		}
-		select {
-		case <-stopped:
-			return
-		case <-time.After(linkRepairInterval):
 		}
 	}
 }
@@ -111,7 +113,9 @@ func (l *link) deliverAnswers(answers []*shardpb.Answer) {
 	defer l.mutex.Unlock()
 	l.isSuspect = false
 	for _, answer := range answers {
-		if waiter := l.waiters[answer.Id]; waiter != nil {
+		if answer.ElectedShard != nil {
+			l.onElection(*answer.ElectedShard)
+		} else if waiter := l.waiters[answer.Id]; waiter != nil {
 			delete(l.waiters, answer.Id)
 			waiter <- answer
 		}
@@ -161,6 +165,8 @@ func (s *peerService) Forward(stream shardpb.PeerService_ForwardServer) error {
 	defer cancel(nil)
 	defer context.AfterFunc(s.router.lifetime, func() { cancel(nil) })()
 	answers := newOutbox[*shardpb.Answer]()
+	s.router.incomingLinks.Store(answers, nil)
+	defer s.router.incomingLinks.Delete(answers)
 	go func() {
 		for {
 			request, err := stream.Recv()

@@ -30,8 +30,10 @@ const (
 // route is what a server knows about one shard.
 type route struct {
 	replica atomic.Pointer[shard.Replica]
-	// lastLeader is the server that last executed a command or a query.
+	// lastLeader is the server that last executed a command or a query, or announced its election.
 	lastLeader atomic.Pointer[string]
+	// elected is closed and replaced at each announcement.
+	elected atomic.Pointer[chan struct{}]
 
 	// hostingMutex serializes the opening and closing of the replica.
 	hostingMutex sync.Mutex
@@ -47,13 +49,19 @@ type route struct {
 func (r *Router) getRoute(shardID uint32) *route {
 	value, found := r.routes.Load(shardID)
 	if !found {
-		value, _ = r.routes.LoadOrStore(shardID, &route{})
+		created := &route{}
+		created.elected.Store(new(make(chan struct{})))
+		value, found = r.routes.LoadOrStore(shardID, created)
+		if !found {
+			go r.maintainLinks(shardID)
+		}
 	}
 	return value.(*route)
 }
 
-// findLeader returns the likely leader, if any, and a channel that is closed when the local replica learns better.
+// findLeader returns the likely leader, if any, and a channel that is closed when another becomes known.
 func (t *route) findLeader() (leader string, changed <-chan struct{}) {
+	changed = *t.elected.Load()
 	if replica := t.replica.Load(); replica != nil {
 		view := replica.LeaderView()
 		leader, changed = view.Leader, view.Changed
@@ -73,9 +81,11 @@ func (t *route) recordSuccess(leader string) {
 	}
 }
 
-// recordFailure returns how long the shard has been failing.
-func (t *route) recordFailure() time.Duration {
-	t.lastLeader.Store(nil)
+// recordFailure notes a failed attempt on target, and returns how long the shard has been failing.
+func (t *route) recordFailure(target string) time.Duration {
+	if last := t.lastLeader.Load(); last != nil && *last == target {
+		t.lastLeader.CompareAndSwap(last, nil)
+	}
 	t.outageMutex.Lock()
 	defer t.outageMutex.Unlock()
 	now := time.Now()
@@ -96,9 +106,12 @@ func (r *Router) routeCall(ctx context.Context, call *shardpb.Call) (*shardpb.An
 		}
 	}
 	var redirectTarget string
+	var previousChanged <-chan struct{}
 	for attempt, rotation := 1, 0; ; attempt++ {
 		target, changed := route.findLeader()
-		isRedirected := redirectTarget != ""
+		// A redirect from before the last change of leader is outdated.
+		isRedirected := redirectTarget != "" && changed == previousChanged
+		previousChanged = changed
 		if isRedirected {
 			target = redirectTarget
 		} else if replicas := r.listReplicas(target, call.Shard); len(replicas) > 0 {
@@ -115,7 +128,7 @@ func (r *Router) routeCall(ctx context.Context, call *shardpb.Call) (*shardpb.An
 			}
 			return unwrapAnswer(answer)
 		}
-		outage := route.recordFailure()
+		outage := route.recordFailure(target)
 		if redirectTarget = answer.Redirect.Leader; !isRedirected && redirectTarget != "" && redirectTarget != target {
 			continue
 		}

@@ -51,6 +51,8 @@ type Router struct {
 
 	routes sync.Map // shard ID -> *route
 	links  sync.Map // linkKey -> *link
+	// incomingLinks is the set of the outboxes of other servers' links to this one.
+	incomingLinks sync.Map
 }
 
 // New returns a router that hosts no replica.

@@ -154,6 +154,16 @@ func TestEveryServerReachesTheShard(t *testing.T) {
 	}
 }
 
+func TestServerWithoutReplicaLearnsOfAnElectionWithoutACall(t *testing.T) {
+	c := startCluster(t)
+	outsider := c.servers["d"]
+	c.submit(outsider, "first")
+	old := c.findServer(true)
+	c.waitUntil("the leader has changed", func() bool { return old.Replica(0).Group().TransferLeadership(t.Context(), "") == nil })
+	successor := old.Replica(0).Group().Leader()
+	c.waitUntil("d knows the successor", func() bool { return outsider.FindLeader(0) == successor })
+}
+
 func TestWatchHasNoGapAcrossAFailover(t *testing.T) {
 	const taskCount = 60
 	c := startCluster(t)

@@ -197,8 +197,10 @@ type Answer struct {
 	Watch    *WatchResult           `protobuf:"bytes,4,opt,name=watch,proto3" json:"watch,omitempty"`
 	Redirect *Redirect              `protobuf:"bytes,5,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// A gRPC status code.
-	ErrorCode     uint32 `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	ErrorMessage  string `protobuf:"bytes,7,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	ErrorCode    uint32 `protobuf:"varint,6,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	ErrorMessage string `protobuf:"bytes,7,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
+	// Set in an answer to no call: the sender has just become the leader of this shard.
+	ElectedShard  *uint32 `protobuf:"varint,8,opt,name=elected_shard,json=electedShard,proto3,oneof" json:"elected_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +284,13 @@ func (x *Answer) GetErrorMessage() string {
 	return ""
 }
 
+func (x *Answer) GetElectedShard() uint32 {
+	if x != nil && x.ElectedShard != nil {
+		return *x.ElectedShard
+	}
+	return 0
+}
+
 // Redirect means that the server cannot serve the call, and that another may.
 type Redirect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +351,7 @@ const file_shard_shardpb_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x121\n" +
 	"\bcommands\x18\x03 \x03(\v2\x15.umbra.ledger.CommandR\bcommands\x12(\n" +
 	"\x05query\x18\x04 \x01(\v2\x12.umbra.shard.QueryR\x05query\x12/\n" +
-	"\x05watch\x18\x05 \x01(\v2\x19.umbra.shard.WatchRequestR\x05watch\"\x9f\x02\n" +
+	"\x05watch\x18\x05 \x01(\v2\x19.umbra.shard.WatchRequestR\x05watch\"\xdb\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
 	"\aresults\x18\x02 \x03(\v2\x14.umbra.ledger.ResultR\aresults\x12.\n" +
@@ -351,7 +360,9 @@ const file_shard_shardpb_peer_proto_rawDesc = "" +
 	"\bredirect\x18\x05 \x01(\v2\x15.umbra.shard.RedirectR\bredirect\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\x06 \x01(\rR\terrorCode\x12#\n" +
-	"\rerror_message\x18\a \x01(\tR\ferrorMessage\"\"\n" +
+	"\rerror_message\x18\a \x01(\tR\ferrorMessage\x12(\n" +
+	"\relected_shard\x18\b \x01(\rH\x00R\felectedShard\x88\x01\x01B\x10\n" +
+	"\x0e_elected_shard\"\"\n" +
 	"\bRedirect\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader2W\n" +
 	"\vPeerService\x12H\n" +
@@ -408,6 +419,7 @@ func file_shard_shardpb_peer_proto_init() {
 		return
 	}
 	file_shard_shardpb_query_proto_init()
+	file_shard_shardpb_peer_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
