@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
@@ -91,20 +92,20 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.IsUpgraded != nil {
+		r.core.isUpgraded = config.IsUpgraded
+	}
 	r.group, err = config.Host.OpenGroup(consensus.GroupConfig{
 		ID:            consensus.GroupID(config.ID),
 		Directory:     config.FS.PathJoin(config.Directory, logDirectoryName),
 		Durable:       r.core.AppliedPosition(),
-		Snapshots:     r.store,
+		Snapshots:     snapshotStore{r.store, r.core.isUpgraded},
 		ForceRecovery: config.ForceRecovery,
 	})
 	if err != nil {
 		return nil, errors.Join(err, r.store.Close())
 	}
 	r.core.SetLog(r.group)
-	if config.IsUpgraded != nil {
-		r.core.isUpgraded = config.IsUpgraded
-	}
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
 	r.stats.Store(new(r.core.Stats()))
 	ctx, stop := context.WithCancel(context.Background())
@@ -116,6 +117,19 @@ func Open(config Config) (*Replica, error) {
 		close(r.stopped)
 	}()
 	return r, nil
+}
+
+// snapshotStore sends a store's files once every replica can install them.
+type snapshotStore struct {
+	*store.Store
+	isUpgraded func() bool
+}
+
+func (s snapshotStore) OpenSnapshot() (raftlog.Snapshot, error) {
+	if s.isUpgraded() {
+		return s.OpenFileSnapshot()
+	}
+	return s.Store.OpenSnapshot()
 }
 
 func (r *Replica) openCore() (err error) {

@@ -76,13 +76,20 @@ func (s *Store) getTailPath(table byte) string {
 
 // createTable starts a file for ingestion.
 func (s *Store) createTable(path string) (*sstable.Writer, error) {
+	file, err := s.createSyncingFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat())), nil
+}
+
+// createSyncingFile returns a file that syncs as it grows, so that its last sync does not stall the Raft log on the same disk.
+func (s *Store) createSyncingFile(path string) (vfs.File, error) {
 	file, err := s.config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	// Syncing as it goes keeps the last sync from stalling the Raft log on the same disk.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
-	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.db.TableFormat())), nil
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync}), nil
 }
 
 // moveTails ingests the tails that are in files, adds the others to batch, and empties all.

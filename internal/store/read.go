@@ -168,10 +168,14 @@ func (s *Store) readProgress() (*storepb.Progress, error) {
 	if _, err := s.readRecord(makeNumberKey(tableProgress), progress); err != nil {
 		return nil, err
 	}
+	return progress, checkFormatVersion(progress)
+}
+
+func checkFormatVersion(progress *storepb.Progress) error {
 	if progress.FormatVersion < InlineFormatVersion || progress.FormatVersion > FormatVersion {
-		return nil, fmt.Errorf("store has version=%d, expected 1 to %d: %w", progress.FormatVersion, FormatVersion, ErrUnsupportedFormat)
+		return fmt.Errorf("store has version=%d, expected 1 to %d: %w", progress.FormatVersion, FormatVersion, ErrUnsupportedFormat)
 	}
-	return progress, nil
+	return nil
 }
 
 // readRecord decodes a row into record. found is false after an error.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/bits"
@@ -72,7 +73,7 @@ func (s *Store) maintainFilter() {
 	w.isRebuildingFilter = true
 	go func() {
 		defer s.users.Done()
-		if err := s.rebuildFilter(w); err != nil {
+		if err := s.rebuildFilter(w); err != nil && !errors.Is(err, errInstalling) {
 			s.stop(fmt.Errorf("scan the request index: %w", err))
 		}
 	}()
@@ -106,12 +107,7 @@ func (s *Store) rebuildFilter(w *writer) error {
 
 func (s *Store) scanRequestKeys(visit func(key []byte)) error {
 	return s.scanRows(makeNumberKey(tableRequests), nil, func(key, _ []byte) (bool, error) {
-		select {
-		case <-s.stopped:
-			return false, s.Err()
-		default:
-			visit(key)
-			return true, nil
-		}
+		visit(key)
+		return true, s.checkInterruption()
 	})
 }

@@ -20,7 +20,8 @@ const (
 	stagedTableBytes  = 64 << 20
 )
 
-// snapshot is every row of the store, history included. Its stream is the
+// snapshot is every row of the store, history included, for a backup or a replica
+// of release 0.1.0. It does not depend on Pebble's formats. Its stream is the
 // format version, then each key and value with a length prefix, then an empty
 // key. The receiver writes the rows straight into sorted tables, and installs
 // them with one ingestion that also removes its old rows, so neither side
@@ -68,7 +69,7 @@ func (v *snapshot) WriteTo(destination io.Writer) (int64, error) {
 		written, err := destination.Write(buffer)
 		byteCount += int64(written)
 		buffer = buffer[:0]
-		return errors.Join(err, v.store.Err())
+		return errors.Join(err, v.store.checkInterruption())
 	}
 	for v.iterator.First(); v.iterator.Valid(); v.iterator.Next() {
 		for _, field := range [][]byte{v.iterator.Key(), v.iterator.Value()} {
@@ -97,31 +98,33 @@ func (s *Store) getStagingDirectory() string {
 	return s.config.FS.PathJoin(s.config.Directory, "staging")
 }
 
-// StageSnapshot stores a snapshot's stream for InstallSnapshot.
+func (s *Store) discardStaged() error {
+	s.staged.Store(nil)
+	return errors.Join(s.config.FS.RemoveAll(s.getStagingDirectory()), s.config.FS.RemoveAll(s.config.Directory+stagedSuffix))
+}
+
+// StageSnapshot stores the stream of either kind of snapshot for InstallSnapshot.
 func (s *Store) StageSnapshot(position raftlog.Position, source io.Reader) error {
 	if err := s.acquireDatabase(); err != nil {
 		return err
 	}
 	defer s.users.Done()
-	s.staged.Store(nil)
-	fs, directory := s.config.FS, s.getStagingDirectory()
-	if err := errors.Join(fs.RemoveAll(directory), fs.MkdirAll(directory, 0o700)); err != nil {
+	if err := s.discardStaged(); err != nil {
 		return err
 	}
-	reader := bufio.NewReaderSize(source, streamBufferBytes)
-	if version, err := binary.ReadUvarint(reader); err != nil {
-		return err
-	} else if version < InlineFormatVersion || version > FormatVersion {
-		return fmt.Errorf("snapshot has version=%d, expected 1 to %d: %w", version, FormatVersion, ErrUnsupportedFormat)
+	reader, staged := bufio.NewReaderSize(source, streamBufferBytes), &stagedSnapshot{position: position}
+	version, err := binary.ReadUvarint(reader)
+	switch {
+	case err != nil:
+	case version == fileSnapshotMarker:
+		err = s.stageFiles(position, reader)
+	case version > FormatVersion:
+		err = fmt.Errorf("snapshot has version=%d, expected at most %d: %w", version, FormatVersion, ErrUnsupportedFormat)
+	default:
+		staged.tables, err = s.stageRows(reader)
 	}
-	staged := &stagedSnapshot{position: position}
-	for isComplete := false; !isComplete; {
-		path := fs.PathJoin(directory, fmt.Sprintf("%06d.sst", len(staged.tables)))
-		var err error
-		if isComplete, err = s.stageTable(path, reader); err != nil {
-			return fmt.Errorf("stage snapshot at index=%d: %w", position.Index, err)
-		}
-		staged.tables = append(staged.tables, path)
+	if err != nil {
+		return fmt.Errorf("stage snapshot at index=%d: %w", position.Index, err)
 	}
 	// The transport reports a failed checksum in place of the end of the stream.
 	if _, err := reader.ReadByte(); !errors.Is(err, io.EOF) {
@@ -133,7 +136,19 @@ func (s *Store) StageSnapshot(position raftlog.Position, source io.Reader) error
 
 type stagedSnapshot struct {
 	position raftlog.Position
-	tables   []string
+	// tables is nil for a fileSnapshot.
+	tables []string
+}
+
+func (s *Store) stageRows(reader *bufio.Reader) (tables []string, err error) {
+	fs, directory := s.config.FS, s.getStagingDirectory()
+	err = fs.MkdirAll(directory, 0o700)
+	for isComplete := false; err == nil && !isComplete; {
+		path := fs.PathJoin(directory, fmt.Sprintf("%06d.sst", len(tables)))
+		tables = append(tables, path)
+		isComplete, err = s.stageTable(path, reader)
+	}
+	return tables, err
 }
 
 // stageTable copies rows from reader until the table is full or the stream is complete.
@@ -175,12 +190,15 @@ func readField(reader *bufio.Reader, buffer []byte) ([]byte, error) {
 // InstallSnapshot replaces the content of the store, atomically and durably,
 // with the snapshot that was staged at position.
 func (s *Store) InstallSnapshot(position raftlog.Position) error {
-	s.writerMutex.Lock()
-	defer s.writerMutex.Unlock()
 	staged := s.staged.Swap(nil)
 	if staged == nil || staged.position != position {
 		return fmt.Errorf("no snapshot is staged at index=%d term=%d", position.Index, position.Term)
 	}
+	if staged.tables == nil {
+		return s.installFiles()
+	}
+	s.writerMutex.Lock()
+	defer s.writerMutex.Unlock()
 	// Without a WAL, an ingestion that is queued behind a memtable would not be durable.
 	if err := s.db.Flush(); err != nil {
 		return err

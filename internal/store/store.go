@@ -10,6 +10,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -86,6 +87,8 @@ type Store struct {
 	writer      *writer
 	wakeWriter  wait.Signal
 	writerDone  chan struct{}
+	// outgoingCount numbers the file snapshots.
+	outgoingCount int
 
 	mutex   sync.Mutex
 	pending []Commit
@@ -106,6 +109,8 @@ type Store struct {
 	// filter is the writer's, for readers.
 	filter atomic.Pointer[requestFilter]
 	staged atomic.Pointer[stagedSnapshot]
+	// isInstalling keeps new users from the database. It is set under mutex.
+	isInstalling atomic.Bool
 }
 
 // Open opens or creates a store. It renames a damaged one to Directory +
@@ -142,14 +147,6 @@ func isDamage(err error) bool {
 var errLocked = errors.New("store is in use")
 
 func openExisting(config Config) (*Store, error) {
-	fs := config.FS
-	if err := fs.MkdirAll(config.Directory, 0o700); err != nil {
-		return nil, err
-	}
-	lock, err := pebble.LockDirectory(config.Directory, fs)
-	if err != nil {
-		return nil, fmt.Errorf("%w: directory=%s: %w", errLocked, config.Directory, err)
-	}
 	s := &Store{
 		config:     config,
 		wakeWriter: wait.NewSignal(),
@@ -157,21 +154,47 @@ func openExisting(config Config) (*Store, error) {
 		stopped:    make(chan struct{}),
 		unflushed:  unflushedTasks{mutex: &sync.RWMutex{}},
 	}
-	s.options = s.makeOptions(lock)
-	if _, err := fs.Stat(fs.PathJoin(config.Directory, corruptionMarker)); err == nil {
-		return nil, errors.Join(ErrCorrupt, lock.Close())
+	if err := s.openDatabase(); err != nil {
+		return nil, err
 	}
-	if err := checkPebbleFormat(fs, config.Directory); err != nil {
-		return nil, errors.Join(err, lock.Close())
-	}
-	if s.db, err = pebble.Open(config.Directory, s.options); err != nil {
-		return nil, errors.Join(fmt.Errorf("open %s: %w", config.Directory, err), lock.Close())
-	}
-	if err := errors.Join(fs.RemoveAll(s.getStagingDirectory()), s.resetWriter()); err != nil {
-		return nil, errors.Join(err, s.db.Close(), lock.Close())
+	outgoing := config.FS.PathJoin(config.Directory, outgoingDirectory)
+	if err := errors.Join(s.discardStaged(), config.FS.RemoveAll(outgoing), s.resetWriter()); err != nil {
+		return nil, errors.Join(err, s.closeDatabase())
 	}
 	go s.runWriter()
 	return s, nil
+}
+
+func (s *Store) openDatabase() error {
+	fs, directory := s.config.FS, s.config.Directory
+	if err := cmp.Or(completeInstallation(fs, directory), fs.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	lock, err := pebble.LockDirectory(directory, fs)
+	if err != nil {
+		return fmt.Errorf("%w: directory=%s: %w", errLocked, directory, err)
+	}
+	s.options = s.makeOptions(lock)
+	if _, err := fs.Stat(fs.PathJoin(directory, corruptionMarker)); err == nil {
+		return errors.Join(ErrCorrupt, lock.Close())
+	}
+	if err := checkPebbleFormat(fs, directory); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	if s.db, err = pebble.Open(directory, s.options); err != nil {
+		return errors.Join(fmt.Errorf("open %s: %w", directory, err), lock.Close())
+	}
+	return nil
+}
+
+// closeDatabase does nothing if a failed installation has closed it already.
+func (s *Store) closeDatabase() error {
+	db := s.db
+	if db == nil {
+		return nil
+	}
+	s.db = nil
+	return errors.Join(db.Close(), s.options.Lock.Close())
 }
 
 // checkPebbleFormat refuses the store of a later Pebble, for which pebble.Open returns an error that looks like damage.
@@ -248,7 +271,7 @@ func (s *Store) Close() error {
 	s.stop(ErrClosed)
 	<-s.writerDone
 	s.users.Wait()
-	return errors.Join(err, s.db.Close(), s.options.Lock.Close())
+	return errors.Join(err, s.closeDatabase())
 }
 
 // DiskBytes returns the size of the store's files.
@@ -273,10 +296,26 @@ func (s *Store) stop(cause error) {
 func (s *Store) acquireDatabase() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.err == nil && s.isInstalling.Load() {
+		return errInstalling
+	}
 	if s.err == nil {
 		s.users.Add(1)
 	}
 	return s.err
+}
+
+// checkInterruption returns why a long use of the database must end, or nil.
+func (s *Store) checkInterruption() error {
+	select {
+	case <-s.stopped:
+		return s.Err()
+	default:
+	}
+	if s.isInstalling.Load() {
+		return errInstalling
+	}
+	return nil
 }
 
 // reportBackgroundError logs a failed flush or compaction, and delays the retry,

@@ -335,10 +335,15 @@ func TestFeedHasNoGapUntilItsCursorExpires(t *testing.T) {
 }
 
 func TestSnapshotReplacesEveryRowDurably(t *testing.T) {
+	t.Run("rows", func(t *testing.T) { checkSnapshot(t, (*Store).OpenSnapshot) })
+	t.Run("files", func(t *testing.T) { checkSnapshot(t, (*Store).OpenFileSnapshot) })
+}
+
+func checkSnapshot(t *testing.T, openSnapshot func(*Store) (raftlog.Snapshot, error)) {
 	source := openFixture(t, Config{})
 	source.putTask("a", "finished", succeeded)
 	source.putTask("a", "live", pending)
-	view := require.Value(source.OpenSnapshot())
+	view := require.Value(openSnapshot(source.Store))
 	source.putTask("a", "later", pending)
 	source.waitUntilWritten()
 	var stream bytes.Buffer

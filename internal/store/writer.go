@@ -75,6 +75,10 @@ func (s *Store) Append(commit Commit) {
 func (s *Store) Flush() error {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
+	return s.flushWriter()
+}
+
+func (s *Store) flushWriter() error {
 	if err := s.writePending(); err != nil {
 		return err
 	}
