@@ -40,6 +40,7 @@ Writes report.json, tasks.jsonl and history.jsonl.gz. Exits 0 only if no promise
 	flags := command.Flags()
 	flags.StringVarP(&options.OutputDirectory, "output", "o", "", "`directory` for the results and the processes' logs (required)")
 	flags.StringVar(&options.ConfigPath, "config", "", "use the running cluster of this `file`; the run resets its simulator and approval threshold")
+	flags.StringVar(&options.FleetDirectory, "fleet-dir", "", "keep the agents' data in this `directory`, away from the servers' disk (default: the output directory)")
 	flags.StringVar(&options.ExternalFaultsPath, "external-faults", "", "`file` of the faults that something else injects, read after the end")
 	addShapeFlags(command, &options.Shape)
 	for _, flag := range []string{"servers", "shards", "cells-per-process"} {

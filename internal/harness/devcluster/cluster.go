@@ -41,6 +41,8 @@ type Options struct {
 	Binary string
 	// LogDirectory gets a file for each process. The default is Directory/logs.
 	LogDirectory string
+	// FleetDirectory, if set, holds the data of the agents and the simulator, so that they do not share the servers' disk.
+	FleetDirectory string
 	// Tenants get a token in the client configuration, besides "korin-survey" and "example".
 	Tenants []string
 	// ServerFlags are added to the command line of each server.

@@ -196,6 +196,9 @@ func (l *layout) addProcesses(config *client.Config, options Options) error {
 	}
 	addProcess := func(process client.Process, flags ...string) {
 		process.DataDirectory = l.joinPath(dataDirectoryName, process.Name)
+		if process.Role != RoleServer && options.FleetDirectory != "" {
+			process.DataDirectory = filepath.Join(options.FleetDirectory, process.Name)
+		}
 		process.Argv = append([]string{options.Binary, process.Role, "--data-dir", process.DataDirectory,
 			"--credentials-dir", l.joinPath(credentialsDirectoryName, process.Name)}, flags...)
 		if process.Role != RoleSimulator {

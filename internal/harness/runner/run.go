@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,8 @@ type Options struct {
 	ConfigPath string
 	// ExternalFaultsPath, if set, names a file of faults that something else injects. It is read after the end.
 	ExternalFaultsPath string
+	// FleetDirectory, if set, gets a temporary directory for devcluster.Options.FleetDirectory.
+	FleetDirectory string
 	// DiskBytes is passed to devcluster.Options. The fault full_disk then fills the disk, instead of injecting errors.
 	DiskBytes int64
 	// EndsWhenIdle ends the run before its end event, once the other events have passed and every task has finished.
@@ -163,11 +166,15 @@ func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 	if err != nil {
 		return nil, err
 	}
+	fleetDirectory, err := os.MkdirTemp(cmp.Or(r.FleetDirectory, directory), "fleet-")
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(directory))
+	}
 	stop = sync.OnceFunc(func() {
 		if r.cluster != nil {
 			r.cluster.Stop()
 		}
-		if err := checkpoint.RemoveTree(directory); err != nil {
+		if err := errors.Join(checkpoint.RemoveTree(fleetDirectory), checkpoint.RemoveTree(directory)); err != nil {
 			r.printNote("cannot remove the cluster's data: %v", err)
 		}
 	})
@@ -177,7 +184,7 @@ func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 	r.printNote("starting %d servers and %d cells", shape.ServerCount, shape.Fleet.CountCells())
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: directory, Shape: shape, Binary: r.Binary, LogDirectory: filepath.Join(r.OutputDirectory, "logs"),
-		Tenants: r.outline.Tenants, DiskBytes: r.DiskBytes, OnExit: r.faults.handleExit,
+		Tenants: r.outline.Tenants, FleetDirectory: fleetDirectory, DiskBytes: r.DiskBytes, OnExit: r.faults.handleExit,
 	})
 	if err != nil {
 		stop()
