@@ -212,31 +212,35 @@ func (TaskState) EnumDescriptor() ([]byte, []int) {
 type ReasonCode int32
 
 const (
-	ReasonCode_REASON_CODE_UNSPECIFIED            ReasonCode = 0
-	ReasonCode_REASON_CODE_WITHIN_BUDGET          ReasonCode = 1
-	ReasonCode_REASON_CODE_INSUFFICIENT_POWER     ReasonCode = 2
-	ReasonCode_REASON_CODE_INSUFFICIENT_HEAT      ReasonCode = 3
-	ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE   ReasonCode = 4
-	ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY    ReasonCode = 5
-	ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH ReasonCode = 6
-	ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS ReasonCode = 7
-	ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY  ReasonCode = 8
-	ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE   ReasonCode = 9
-	ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL       ReasonCode = 10
-	ReasonCode_REASON_CODE_QUOTA_EXCEEDED         ReasonCode = 11
-	ReasonCode_REASON_CODE_APPROVAL_REQUIRED      ReasonCode = 12
-	ReasonCode_REASON_CODE_APPROVAL_DENIED        ReasonCode = 13
-	ReasonCode_REASON_CODE_APPROVAL_EXPIRED       ReasonCode = 14
-	ReasonCode_REASON_CODE_LIMIT_REDUCED          ReasonCode = 15
-	ReasonCode_REASON_CODE_PREEMPTED              ReasonCode = 16
-	ReasonCode_REASON_CODE_CELL_EVACUATED         ReasonCode = 17
-	ReasonCode_REASON_CODE_CELL_LOST              ReasonCode = 18
-	ReasonCode_REASON_CODE_INSTANCE_RESTARTED     ReasonCode = 19
-	ReasonCode_REASON_CODE_RESERVATION_EXTENDED   ReasonCode = 20
-	ReasonCode_REASON_CODE_REBALANCED             ReasonCode = 21
-	ReasonCode_REASON_CODE_ADMISSION_PAUSED       ReasonCode = 22
-	ReasonCode_REASON_CODE_LEDGER_RESTORED        ReasonCode = 23
-	ReasonCode_REASON_CODE_CELL_UNREACHABLE       ReasonCode = 24
+	ReasonCode_REASON_CODE_UNSPECIFIED              ReasonCode = 0
+	ReasonCode_REASON_CODE_WITHIN_BUDGET            ReasonCode = 1
+	ReasonCode_REASON_CODE_INSUFFICIENT_POWER       ReasonCode = 2
+	ReasonCode_REASON_CODE_INSUFFICIENT_HEAT        ReasonCode = 3
+	ReasonCode_REASON_CODE_INSUFFICIENT_STORAGE     ReasonCode = 4
+	ReasonCode_REASON_CODE_INSUFFICIENT_MEMORY      ReasonCode = 5
+	ReasonCode_REASON_CODE_INSUFFICIENT_BANDWIDTH   ReasonCode = 6
+	ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS   ReasonCode = 7
+	ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY    ReasonCode = 8
+	ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE     ReasonCode = 9
+	ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL         ReasonCode = 10
+	ReasonCode_REASON_CODE_QUOTA_EXCEEDED           ReasonCode = 11
+	ReasonCode_REASON_CODE_APPROVAL_REQUIRED        ReasonCode = 12
+	ReasonCode_REASON_CODE_APPROVAL_DENIED          ReasonCode = 13
+	ReasonCode_REASON_CODE_APPROVAL_EXPIRED         ReasonCode = 14
+	ReasonCode_REASON_CODE_LIMIT_REDUCED            ReasonCode = 15
+	ReasonCode_REASON_CODE_PREEMPTED                ReasonCode = 16
+	ReasonCode_REASON_CODE_CELL_EVACUATED           ReasonCode = 17
+	ReasonCode_REASON_CODE_CELL_LOST                ReasonCode = 18
+	ReasonCode_REASON_CODE_INSTANCE_RESTARTED       ReasonCode = 19
+	ReasonCode_REASON_CODE_RESERVATION_EXTENDED     ReasonCode = 20
+	ReasonCode_REASON_CODE_REBALANCED               ReasonCode = 21
+	ReasonCode_REASON_CODE_ADMISSION_PAUSED         ReasonCode = 22
+	ReasonCode_REASON_CODE_LEDGER_RESTORED          ReasonCode = 23
+	ReasonCode_REASON_CODE_CELL_UNREACHABLE         ReasonCode = 24
+	ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES ReasonCode = 80
+	ReasonCode_REASON_CODE_DEPENDENCY_FAILED        ReasonCode = 81
+	ReasonCode_REASON_CODE_TASK_UPDATED             ReasonCode = 82
+	ReasonCode_REASON_CODE_TASK_REQUEUED            ReasonCode = 83
 )
 
 // Enum value maps for ReasonCode.
@@ -267,33 +271,41 @@ var (
 		22: "REASON_CODE_ADMISSION_PAUSED",
 		23: "REASON_CODE_LEDGER_RESTORED",
 		24: "REASON_CODE_CELL_UNREACHABLE",
+		80: "REASON_CODE_WAITING_FOR_DEPENDENCIES",
+		81: "REASON_CODE_DEPENDENCY_FAILED",
+		82: "REASON_CODE_TASK_UPDATED",
+		83: "REASON_CODE_TASK_REQUEUED",
 	}
 	ReasonCode_value = map[string]int32{
-		"REASON_CODE_UNSPECIFIED":            0,
-		"REASON_CODE_WITHIN_BUDGET":          1,
-		"REASON_CODE_INSUFFICIENT_POWER":     2,
-		"REASON_CODE_INSUFFICIENT_HEAT":      3,
-		"REASON_CODE_INSUFFICIENT_STORAGE":   4,
-		"REASON_CODE_INSUFFICIENT_MEMORY":    5,
-		"REASON_CODE_INSUFFICIENT_BANDWIDTH": 6,
-		"REASON_CODE_INSUFFICIENT_JOB_SLOTS": 7,
-		"REASON_CODE_EXCEEDS_CELL_CAPACITY":  8,
-		"REASON_CODE_DEADLINE_UNREACHABLE":   9,
-		"REASON_CODE_NO_ELIGIBLE_CELL":       10,
-		"REASON_CODE_QUOTA_EXCEEDED":         11,
-		"REASON_CODE_APPROVAL_REQUIRED":      12,
-		"REASON_CODE_APPROVAL_DENIED":        13,
-		"REASON_CODE_APPROVAL_EXPIRED":       14,
-		"REASON_CODE_LIMIT_REDUCED":          15,
-		"REASON_CODE_PREEMPTED":              16,
-		"REASON_CODE_CELL_EVACUATED":         17,
-		"REASON_CODE_CELL_LOST":              18,
-		"REASON_CODE_INSTANCE_RESTARTED":     19,
-		"REASON_CODE_RESERVATION_EXTENDED":   20,
-		"REASON_CODE_REBALANCED":             21,
-		"REASON_CODE_ADMISSION_PAUSED":       22,
-		"REASON_CODE_LEDGER_RESTORED":        23,
-		"REASON_CODE_CELL_UNREACHABLE":       24,
+		"REASON_CODE_UNSPECIFIED":              0,
+		"REASON_CODE_WITHIN_BUDGET":            1,
+		"REASON_CODE_INSUFFICIENT_POWER":       2,
+		"REASON_CODE_INSUFFICIENT_HEAT":        3,
+		"REASON_CODE_INSUFFICIENT_STORAGE":     4,
+		"REASON_CODE_INSUFFICIENT_MEMORY":      5,
+		"REASON_CODE_INSUFFICIENT_BANDWIDTH":   6,
+		"REASON_CODE_INSUFFICIENT_JOB_SLOTS":   7,
+		"REASON_CODE_EXCEEDS_CELL_CAPACITY":    8,
+		"REASON_CODE_DEADLINE_UNREACHABLE":     9,
+		"REASON_CODE_NO_ELIGIBLE_CELL":         10,
+		"REASON_CODE_QUOTA_EXCEEDED":           11,
+		"REASON_CODE_APPROVAL_REQUIRED":        12,
+		"REASON_CODE_APPROVAL_DENIED":          13,
+		"REASON_CODE_APPROVAL_EXPIRED":         14,
+		"REASON_CODE_LIMIT_REDUCED":            15,
+		"REASON_CODE_PREEMPTED":                16,
+		"REASON_CODE_CELL_EVACUATED":           17,
+		"REASON_CODE_CELL_LOST":                18,
+		"REASON_CODE_INSTANCE_RESTARTED":       19,
+		"REASON_CODE_RESERVATION_EXTENDED":     20,
+		"REASON_CODE_REBALANCED":               21,
+		"REASON_CODE_ADMISSION_PAUSED":         22,
+		"REASON_CODE_LEDGER_RESTORED":          23,
+		"REASON_CODE_CELL_UNREACHABLE":         24,
+		"REASON_CODE_WAITING_FOR_DEPENDENCIES": 80,
+		"REASON_CODE_DEPENDENCY_FAILED":        81,
+		"REASON_CODE_TASK_UPDATED":             82,
+		"REASON_CODE_TASK_REQUEUED":            83,
 	}
 )
 
@@ -547,7 +559,13 @@ type TaskSpec struct {
 	// The time after stop_signal in which the job can save its state and request a checkpoint. Default: 10 s.
 	StopGracePeriod *durationpb.Duration `protobuf:"bytes,23,opt,name=stop_grace_period,json=stopGracePeriod,proto3" json:"stop_grace_period,omitempty"`
 	// Requires exec. An uploaded OCI image archive, whose files replace the cell's system directories.
-	Image         string `protobuf:"bytes,90,opt,name=image,proto3" json:"image,omitempty"`
+	Image string `protobuf:"bytes,90,opt,name=image,proto3" json:"image,omitempty"`
+	// One shard decides all of a tenant's tasks that have the same group.
+	Group string `protobuf:"bytes,80,opt,name=group,proto3" json:"group,omitempty"`
+	// The request IDs of tasks of the group that must succeed before this one starts.
+	DependsOn []string `protobuf:"bytes,81,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	// SubmitTaskArray sets it.
+	Array         *ArrayElement `protobuf:"bytes,82,opt,name=array,proto3" json:"array,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -761,6 +779,27 @@ func (x *TaskSpec) GetImage() string {
 	return ""
 }
 
+func (x *TaskSpec) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *TaskSpec) GetDependsOn() []string {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetArray() *ArrayElement {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
 type isTaskSpec_Driver interface {
 	isTaskSpec_Driver()
 }
@@ -777,6 +816,60 @@ func (*TaskSpec_Synthetic) isTaskSpec_Driver() {}
 
 func (*TaskSpec_Exec) isTaskSpec_Driver() {}
 
+// ArrayElement is a task's position in an array. The job gets it as UMBRA_ARRAY_INDEX and UMBRA_ARRAY_SIZE.
+type ArrayElement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From 0 to size - 1.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Size          uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArrayElement) Reset() {
+	*x = ArrayElement{}
+	mi := &file_umbra_v1_task_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArrayElement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArrayElement) ProtoMessage() {}
+
+func (x *ArrayElement) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArrayElement.ProtoReflect.Descriptor instead.
+func (*ArrayElement) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArrayElement) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ArrayElement) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
 // SyntheticJob runs inside the agent and holds state_bytes of real state.
 type SyntheticJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +881,7 @@ type SyntheticJob struct {
 
 func (x *SyntheticJob) Reset() {
 	*x = SyntheticJob{}
-	mi := &file_umbra_v1_task_proto_msgTypes[1]
+	mi := &file_umbra_v1_task_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +893,7 @@ func (x *SyntheticJob) String() string {
 func (*SyntheticJob) ProtoMessage() {}
 
 func (x *SyntheticJob) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[1]
+	mi := &file_umbra_v1_task_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +906,7 @@ func (x *SyntheticJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyntheticJob.ProtoReflect.Descriptor instead.
 func (*SyntheticJob) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{1}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SyntheticJob) GetDirtyFraction() float64 {
@@ -836,7 +929,7 @@ type ExecJob struct {
 
 func (x *ExecJob) Reset() {
 	*x = ExecJob{}
-	mi := &file_umbra_v1_task_proto_msgTypes[2]
+	mi := &file_umbra_v1_task_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +941,7 @@ func (x *ExecJob) String() string {
 func (*ExecJob) ProtoMessage() {}
 
 func (x *ExecJob) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[2]
+	mi := &file_umbra_v1_task_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +954,7 @@ func (x *ExecJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecJob.ProtoReflect.Descriptor instead.
 func (*ExecJob) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{2}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExecJob) GetCommand() []string {
@@ -899,7 +992,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_umbra_v1_task_proto_msgTypes[3]
+	mi := &file_umbra_v1_task_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1004,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[3]
+	mi := &file_umbra_v1_task_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1017,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{3}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Input) GetArtifact() string {
@@ -961,7 +1054,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1066,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[4]
+	mi := &file_umbra_v1_task_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1079,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{4}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -1012,19 +1105,21 @@ func (x *Verdict) GetDecidedAt() *timestamppb.Timestamp {
 
 // Reason explains a decision. requested and available are in the unit of resource.
 type Reason struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          ReasonCode             `protobuf:"varint,1,opt,name=code,proto3,enum=umbra.v1.ReasonCode" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Resource      Resource               `protobuf:"varint,3,opt,name=resource,proto3,enum=umbra.v1.Resource" json:"resource,omitempty"`
-	Requested     float64                `protobuf:"fixed64,4,opt,name=requested,proto3" json:"requested,omitempty"`
-	Available     float64                `protobuf:"fixed64,5,opt,name=available,proto3" json:"available,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Code      ReasonCode             `protobuf:"varint,1,opt,name=code,proto3,enum=umbra.v1.ReasonCode" json:"code,omitempty"`
+	Message   string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Resource  Resource               `protobuf:"varint,3,opt,name=resource,proto3,enum=umbra.v1.Resource" json:"resource,omitempty"`
+	Requested float64                `protobuf:"fixed64,4,opt,name=requested,proto3" json:"requested,omitempty"`
+	Available float64                `protobuf:"fixed64,5,opt,name=available,proto3" json:"available,omitempty"`
+	// The request ID of a dependency that did not succeed or, in an outlook, of one that is unfinished.
+	Dependency    string `protobuf:"bytes,80,opt,name=dependency,proto3" json:"dependency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reason) Reset() {
 	*x = Reason{}
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1131,7 @@ func (x *Reason) String() string {
 func (*Reason) ProtoMessage() {}
 
 func (x *Reason) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1144,7 @@ func (x *Reason) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reason.ProtoReflect.Descriptor instead.
 func (*Reason) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reason) GetCode() ReasonCode {
@@ -1087,6 +1182,13 @@ func (x *Reason) GetAvailable() float64 {
 	return 0
 }
 
+func (x *Reason) GetDependency() string {
+	if x != nil {
+		return x.Dependency
+	}
+	return ""
+}
+
 // Window is the planned start and finish of a task.
 type Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1100,7 +1202,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1214,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1227,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Window) GetStart() *timestamppb.Timestamp {
@@ -1161,7 +1263,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1275,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1288,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetKind() ChangeKind {
@@ -1221,7 +1323,7 @@ type Suggestion struct {
 
 func (x *Suggestion) Reset() {
 	*x = Suggestion{}
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1335,7 @@ func (x *Suggestion) String() string {
 func (*Suggestion) ProtoMessage() {}
 
 func (x *Suggestion) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1348,7 @@ func (x *Suggestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suggestion.ProtoReflect.Descriptor instead.
 func (*Suggestion) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Suggestion) GetPowerWatts() float64 {
@@ -1280,7 +1382,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1394,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1407,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1377,7 +1479,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1491,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1504,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Segment) GetStart() *timestamppb.Timestamp {
@@ -1456,7 +1558,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1570,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1583,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Checkpoint) GetEpoch() uint64 {
@@ -1553,7 +1655,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1667,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1680,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Output) GetName() string {
@@ -1617,7 +1719,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1731,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1744,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -1721,14 +1823,18 @@ type Task struct {
 	CpuTime         *durationpb.Duration `protobuf:"bytes,90,opt,name=cpu_time,json=cpuTime,proto3" json:"cpu_time,omitempty"`
 	PeakMemoryBytes int64                `protobuf:"varint,91,opt,name=peak_memory_bytes,json=peakMemoryBytes,proto3" json:"peak_memory_bytes,omitempty"`
 	// Set once the task was approved or denied.
-	Verdict       *Verdict `protobuf:"bytes,92,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Verdict *Verdict `protobuf:"bytes,92,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The time by which the task should finish so that the tasks that depend on it
+	// can meet their deadlines. It is set only if that precedes its own deadline.
+	NeededBy      *timestamppb.Timestamp `protobuf:"bytes,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	RequeueCount  uint32                 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_umbra_v1_task_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1846,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1859,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_task_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Task) GetTenant() string {
@@ -1980,11 +2086,26 @@ func (x *Task) GetVerdict() *Verdict {
 	return nil
 }
 
+func (x *Task) GetNeededBy() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NeededBy
+	}
+	return nil
+}
+
+func (x *Task) GetRequeueCount() uint32 {
+	if x != nil {
+		return x.RequeueCount
+	}
+	return 0
+}
+
 var File_umbra_v1_task_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_proto_rawDesc = "" +
 	"\n" +
-	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa5\t\n" +
+	"\x13umbra/v1/task.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x88\n" +
+	"\n" +
 	"\bTaskSpec\x12\x1f\n" +
 	"\vpower_watts\x18\x01 \x01(\x01R\n" +
 	"powerWatts\x12&\n" +
@@ -2014,12 +2135,19 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\vstop_signal\x18\x16 \x01(\tR\n" +
 	"stopSignal\x12E\n" +
 	"\x11stop_grace_period\x18\x17 \x01(\v2\x19.google.protobuf.DurationR\x0fstopGracePeriod\x12\x14\n" +
-	"\x05image\x18Z \x01(\tR\x05image\x1a9\n" +
+	"\x05image\x18Z \x01(\tR\x05image\x12\x14\n" +
+	"\x05group\x18P \x01(\tR\x05group\x12\x1d\n" +
+	"\n" +
+	"depends_on\x18Q \x03(\tR\tdependsOn\x12,\n" +
+	"\x05array\x18R \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\b\n" +
 	"\x06driverB\r\n" +
-	"\v_heat_watts\"M\n" +
+	"\v_heat_watts\"8\n" +
+	"\fArrayElement\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\"M\n" +
 	"\fSyntheticJob\x12*\n" +
 	"\x0edirty_fraction\x18\x01 \x01(\x01H\x00R\rdirtyFraction\x88\x01\x01B\x11\n" +
 	"\x0f_dirty_fraction\"\xff\x01\n" +
@@ -2041,13 +2169,16 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\bapproved\x18\x01 \x01(\bR\bapproved\x12\x1a\n" +
 	"\bapprover\x18\x02 \x01(\tR\bapprover\x129\n" +
 	"\n" +
-	"decided_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tdecidedAt\"\xb8\x01\n" +
+	"decided_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tdecidedAt\"\xd8\x01\n" +
 	"\x06Reason\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.umbra.v1.ReasonCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12.\n" +
 	"\bresource\x18\x03 \x01(\x0e2\x12.umbra.v1.ResourceR\bresource\x12\x1c\n" +
 	"\trequested\x18\x04 \x01(\x01R\trequested\x12\x1c\n" +
-	"\tavailable\x18\x05 \x01(\x01R\tavailable\"\x84\x01\n" +
+	"\tavailable\x18\x05 \x01(\x01R\tavailable\x12\x1e\n" +
+	"\n" +
+	"dependency\x18P \x01(\tR\n" +
+	"dependency\"\x84\x01\n" +
 	"\x06Window\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
@@ -2103,7 +2234,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"targetCell\x129\n" +
 	"\n" +
 	"started_at\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\x123\n" +
-	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\xaa\f\n" +
+	"\vreservation\x18\x04 \x03(\v2\x11.umbra.v1.SegmentR\vreservation\"\x88\r\n" +
 	"\x04Task\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -2143,7 +2274,9 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x12loss_with_platform\x18A \x01(\v2\x19.google.protobuf.DurationR\x10lossWithPlatform\x124\n" +
 	"\bcpu_time\x18Z \x01(\v2\x19.google.protobuf.DurationR\acpuTime\x12*\n" +
 	"\x11peak_memory_bytes\x18[ \x01(\x03R\x0fpeakMemoryBytes\x12+\n" +
-	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdictB\f\n" +
+	"\averdict\x18\\ \x01(\v2\x11.umbra.v1.VerdictR\averdict\x127\n" +
+	"\tneeded_by\x18P \x01(\v2\x1a.google.protobuf.TimestampR\bneededBy\x12#\n" +
+	"\rrequeue_count\x18Q \x01(\rR\frequeueCountB\f\n" +
 	"\n" +
 	"_exit_code*f\n" +
 	"\bPriority\x12\x18\n" +
@@ -2167,7 +2300,7 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x14TASK_STATE_SUCCEEDED\x10\x05\x12\x15\n" +
 	"\x11TASK_STATE_FAILED\x10\x06\x12\x18\n" +
 	"\x14TASK_STATE_CANCELLED\x10\a\x12\x17\n" +
-	"\x13TASK_STATE_REJECTED\x10\b*\xdf\x06\n" +
+	"\x13TASK_STATE_REJECTED\x10\b*\xe9\a\n" +
 	"\n" +
 	"ReasonCode\x12\x1b\n" +
 	"\x17REASON_CODE_UNSPECIFIED\x10\x00\x12\x1d\n" +
@@ -2195,7 +2328,11 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\x16REASON_CODE_REBALANCED\x10\x15\x12 \n" +
 	"\x1cREASON_CODE_ADMISSION_PAUSED\x10\x16\x12\x1f\n" +
 	"\x1bREASON_CODE_LEDGER_RESTORED\x10\x17\x12 \n" +
-	"\x1cREASON_CODE_CELL_UNREACHABLE\x10\x18*\xce\x01\n" +
+	"\x1cREASON_CODE_CELL_UNREACHABLE\x10\x18\x12(\n" +
+	"$REASON_CODE_WAITING_FOR_DEPENDENCIES\x10P\x12!\n" +
+	"\x1dREASON_CODE_DEPENDENCY_FAILED\x10Q\x12\x1c\n" +
+	"\x18REASON_CODE_TASK_UPDATED\x10R\x12\x1d\n" +
+	"\x19REASON_CODE_TASK_REQUEUED\x10S*\xce\x01\n" +
 	"\bResource\x12\x18\n" +
 	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eRESOURCE_POWER\x10\x01\x12\x11\n" +
@@ -2231,7 +2368,7 @@ func file_umbra_v1_task_proto_rawDescGZIP() []byte {
 }
 
 var file_umbra_v1_task_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_umbra_v1_task_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_umbra_v1_task_proto_goTypes = []any{
 	(Priority)(0),                 // 0: umbra.v1.Priority
 	(Outcome)(0),                  // 1: umbra.v1.Outcome
@@ -2241,84 +2378,87 @@ var file_umbra_v1_task_proto_goTypes = []any{
 	(ChangeKind)(0),               // 5: umbra.v1.ChangeKind
 	(CheckpointMode)(0),           // 6: umbra.v1.CheckpointMode
 	(*TaskSpec)(nil),              // 7: umbra.v1.TaskSpec
-	(*SyntheticJob)(nil),          // 8: umbra.v1.SyntheticJob
-	(*ExecJob)(nil),               // 9: umbra.v1.ExecJob
-	(*Input)(nil),                 // 10: umbra.v1.Input
-	(*Verdict)(nil),               // 11: umbra.v1.Verdict
-	(*Reason)(nil),                // 12: umbra.v1.Reason
-	(*Window)(nil),                // 13: umbra.v1.Window
-	(*Change)(nil),                // 14: umbra.v1.Change
-	(*Suggestion)(nil),            // 15: umbra.v1.Suggestion
-	(*Decision)(nil),              // 16: umbra.v1.Decision
-	(*Segment)(nil),               // 17: umbra.v1.Segment
-	(*Checkpoint)(nil),            // 18: umbra.v1.Checkpoint
-	(*Output)(nil),                // 19: umbra.v1.Output
-	(*Move)(nil),                  // 20: umbra.v1.Move
-	(*Task)(nil),                  // 21: umbra.v1.Task
-	nil,                           // 22: umbra.v1.TaskSpec.LabelsEntry
-	nil,                           // 23: umbra.v1.ExecJob.EnvEntry
-	nil,                           // 24: umbra.v1.ExecJob.SecretsEntry
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 26: google.protobuf.Timestamp
+	(*ArrayElement)(nil),          // 8: umbra.v1.ArrayElement
+	(*SyntheticJob)(nil),          // 9: umbra.v1.SyntheticJob
+	(*ExecJob)(nil),               // 10: umbra.v1.ExecJob
+	(*Input)(nil),                 // 11: umbra.v1.Input
+	(*Verdict)(nil),               // 12: umbra.v1.Verdict
+	(*Reason)(nil),                // 13: umbra.v1.Reason
+	(*Window)(nil),                // 14: umbra.v1.Window
+	(*Change)(nil),                // 15: umbra.v1.Change
+	(*Suggestion)(nil),            // 16: umbra.v1.Suggestion
+	(*Decision)(nil),              // 17: umbra.v1.Decision
+	(*Segment)(nil),               // 18: umbra.v1.Segment
+	(*Checkpoint)(nil),            // 19: umbra.v1.Checkpoint
+	(*Output)(nil),                // 20: umbra.v1.Output
+	(*Move)(nil),                  // 21: umbra.v1.Move
+	(*Task)(nil),                  // 22: umbra.v1.Task
+	nil,                           // 23: umbra.v1.TaskSpec.LabelsEntry
+	nil,                           // 24: umbra.v1.ExecJob.EnvEntry
+	nil,                           // 25: umbra.v1.ExecJob.SecretsEntry
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 27: google.protobuf.Timestamp
 }
 var file_umbra_v1_task_proto_depIdxs = []int32{
-	25, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
-	26, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
+	26, // 0: umbra.v1.TaskSpec.duration:type_name -> google.protobuf.Duration
+	27, // 1: umbra.v1.TaskSpec.deadline:type_name -> google.protobuf.Timestamp
 	0,  // 2: umbra.v1.TaskSpec.priority:type_name -> umbra.v1.Priority
-	25, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
-	26, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
-	22, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
-	10, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
-	25, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
-	8,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
-	9,  // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
+	26, // 3: umbra.v1.TaskSpec.checkpoint_interval:type_name -> google.protobuf.Duration
+	27, // 4: umbra.v1.TaskSpec.earliest_start:type_name -> google.protobuf.Timestamp
+	23, // 5: umbra.v1.TaskSpec.labels:type_name -> umbra.v1.TaskSpec.LabelsEntry
+	11, // 6: umbra.v1.TaskSpec.inputs:type_name -> umbra.v1.Input
+	26, // 7: umbra.v1.TaskSpec.max_duration:type_name -> google.protobuf.Duration
+	9,  // 8: umbra.v1.TaskSpec.synthetic:type_name -> umbra.v1.SyntheticJob
+	10, // 9: umbra.v1.TaskSpec.exec:type_name -> umbra.v1.ExecJob
 	6,  // 10: umbra.v1.TaskSpec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	25, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
-	23, // 12: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
-	24, // 13: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
-	26, // 14: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
-	3,  // 15: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
-	4,  // 16: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
-	26, // 17: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
-	26, // 18: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
-	5,  // 19: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
-	26, // 20: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
-	1,  // 21: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
-	26, // 22: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
-	12, // 23: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
-	13, // 24: umbra.v1.Decision.window:type_name -> umbra.v1.Window
-	14, // 25: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
-	15, // 26: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
-	26, // 27: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
-	26, // 28: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
-	26, // 29: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
-	19, // 30: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	26, // 31: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
-	17, // 32: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
-	2,  // 33: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
-	16, // 34: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
-	7,  // 35: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
-	26, // 36: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
-	26, // 37: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
-	26, // 38: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
-	17, // 39: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
-	18, // 40: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
-	25, // 41: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
-	20, // 42: umbra.v1.Task.move:type_name -> umbra.v1.Move
-	6,  // 43: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	18, // 44: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
-	25, // 45: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
-	25, // 46: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
-	25, // 47: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
-	25, // 48: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
-	25, // 49: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
-	25, // 50: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
-	11, // 51: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	26, // 11: umbra.v1.TaskSpec.stop_grace_period:type_name -> google.protobuf.Duration
+	8,  // 12: umbra.v1.TaskSpec.array:type_name -> umbra.v1.ArrayElement
+	24, // 13: umbra.v1.ExecJob.env:type_name -> umbra.v1.ExecJob.EnvEntry
+	25, // 14: umbra.v1.ExecJob.secrets:type_name -> umbra.v1.ExecJob.SecretsEntry
+	27, // 15: umbra.v1.Verdict.decided_at:type_name -> google.protobuf.Timestamp
+	3,  // 16: umbra.v1.Reason.code:type_name -> umbra.v1.ReasonCode
+	4,  // 17: umbra.v1.Reason.resource:type_name -> umbra.v1.Resource
+	27, // 18: umbra.v1.Window.start:type_name -> google.protobuf.Timestamp
+	27, // 19: umbra.v1.Window.end:type_name -> google.protobuf.Timestamp
+	5,  // 20: umbra.v1.Change.kind:type_name -> umbra.v1.ChangeKind
+	27, // 21: umbra.v1.Suggestion.deadline:type_name -> google.protobuf.Timestamp
+	1,  // 22: umbra.v1.Decision.outcome:type_name -> umbra.v1.Outcome
+	27, // 23: umbra.v1.Decision.decided_at:type_name -> google.protobuf.Timestamp
+	13, // 24: umbra.v1.Decision.reason:type_name -> umbra.v1.Reason
+	14, // 25: umbra.v1.Decision.window:type_name -> umbra.v1.Window
+	15, // 26: umbra.v1.Decision.changes:type_name -> umbra.v1.Change
+	16, // 27: umbra.v1.Decision.suggestion:type_name -> umbra.v1.Suggestion
+	27, // 28: umbra.v1.Segment.start:type_name -> google.protobuf.Timestamp
+	27, // 29: umbra.v1.Segment.end:type_name -> google.protobuf.Timestamp
+	27, // 30: umbra.v1.Checkpoint.committed_at:type_name -> google.protobuf.Timestamp
+	20, // 31: umbra.v1.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	27, // 32: umbra.v1.Move.started_at:type_name -> google.protobuf.Timestamp
+	18, // 33: umbra.v1.Move.reservation:type_name -> umbra.v1.Segment
+	2,  // 34: umbra.v1.Task.state:type_name -> umbra.v1.TaskState
+	17, // 35: umbra.v1.Task.decision:type_name -> umbra.v1.Decision
+	7,  // 36: umbra.v1.Task.spec:type_name -> umbra.v1.TaskSpec
+	27, // 37: umbra.v1.Task.submitted_at:type_name -> google.protobuf.Timestamp
+	27, // 38: umbra.v1.Task.started_at:type_name -> google.protobuf.Timestamp
+	27, // 39: umbra.v1.Task.finished_at:type_name -> google.protobuf.Timestamp
+	18, // 40: umbra.v1.Task.reservation:type_name -> umbra.v1.Segment
+	19, // 41: umbra.v1.Task.checkpoint:type_name -> umbra.v1.Checkpoint
+	26, // 42: umbra.v1.Task.checkpoint_interval:type_name -> google.protobuf.Duration
+	21, // 43: umbra.v1.Task.move:type_name -> umbra.v1.Move
+	6,  // 44: umbra.v1.Task.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	19, // 45: umbra.v1.Task.recovery_points:type_name -> umbra.v1.Checkpoint
+	26, // 46: umbra.v1.Task.local_point_interval:type_name -> google.protobuf.Duration
+	26, // 47: umbra.v1.Task.partner_point_interval:type_name -> google.protobuf.Duration
+	26, // 48: umbra.v1.Task.loss_on_reset:type_name -> google.protobuf.Duration
+	26, // 49: umbra.v1.Task.loss_with_cell:type_name -> google.protobuf.Duration
+	26, // 50: umbra.v1.Task.loss_with_platform:type_name -> google.protobuf.Duration
+	26, // 51: umbra.v1.Task.cpu_time:type_name -> google.protobuf.Duration
+	12, // 52: umbra.v1.Task.verdict:type_name -> umbra.v1.Verdict
+	27, // 53: umbra.v1.Task.needed_by:type_name -> google.protobuf.Timestamp
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_proto_init() }
@@ -2330,15 +2470,15 @@ func file_umbra_v1_task_proto_init() {
 		(*TaskSpec_Synthetic)(nil),
 		(*TaskSpec_Exec)(nil),
 	}
-	file_umbra_v1_task_proto_msgTypes[1].OneofWrappers = []any{}
-	file_umbra_v1_task_proto_msgTypes[14].OneofWrappers = []any{}
+	file_umbra_v1_task_proto_msgTypes[2].OneofWrappers = []any{}
+	file_umbra_v1_task_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_proto_rawDesc), len(file_umbra_v1_task_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

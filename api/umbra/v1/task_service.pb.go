@@ -9,6 +9,7 @@ package umbrav1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
 	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
@@ -295,6 +296,137 @@ func (x *SubmitResult) GetRequestIndex() uint64 {
 	return 0
 }
 
+type SubmitTaskArrayRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Its group defaults to request_id.
+	Spec   *TaskSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Tenant string    `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// The number of tasks, at most 200,000.
+	Size          uint32 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitTaskArrayRequest) Reset() {
+	*x = SubmitTaskArrayRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitTaskArrayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitTaskArrayRequest) ProtoMessage() {}
+
+func (x *SubmitTaskArrayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitTaskArrayRequest.ProtoReflect.Descriptor instead.
+func (*SubmitTaskArrayRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SubmitTaskArrayRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *SubmitTaskArrayRequest) GetSpec() *TaskSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *SubmitTaskArrayRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *SubmitTaskArrayRequest) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+type SubmitTaskArrayResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	RejectedCount uint32                 `protobuf:"varint,2,opt,name=rejected_count,json=rejectedCount,proto3" json:"rejected_count,omitempty"`
+	// The rejected task with the lowest index, without its spec.
+	FirstRejected *Task `protobuf:"bytes,3,opt,name=first_rejected,json=firstRejected,proto3" json:"first_rejected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SubmitTaskArrayResponse) Reset() {
+	*x = SubmitTaskArrayResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SubmitTaskArrayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SubmitTaskArrayResponse) ProtoMessage() {}
+
+func (x *SubmitTaskArrayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SubmitTaskArrayResponse.ProtoReflect.Descriptor instead.
+func (*SubmitTaskArrayResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SubmitTaskArrayResponse) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *SubmitTaskArrayResponse) GetRejectedCount() uint32 {
+	if x != nil {
+		return x.RejectedCount
+	}
+	return 0
+}
+
+func (x *SubmitTaskArrayResponse) GetFirstRejected() *Task {
+	if x != nil {
+		return x.FirstRejected
+	}
+	return nil
+}
+
 type GetRoutesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -303,7 +435,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +447,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[5]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +460,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{5}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
 }
 
 // A request's slot is the first four bytes of the SHA-256 digest of the tenant's
@@ -347,7 +479,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +491,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[6]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +504,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{6}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetRoutesResponse) GetSlots() []uint32 {
@@ -406,7 +538,7 @@ type PlanTaskRequest struct {
 
 func (x *PlanTaskRequest) Reset() {
 	*x = PlanTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +550,7 @@ func (x *PlanTaskRequest) String() string {
 func (*PlanTaskRequest) ProtoMessage() {}
 
 func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[7]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +563,7 @@ func (x *PlanTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskRequest.ProtoReflect.Descriptor instead.
 func (*PlanTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{7}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PlanTaskRequest) GetSpec() *TaskSpec {
@@ -458,7 +590,7 @@ type PlanTaskResponse struct {
 
 func (x *PlanTaskResponse) Reset() {
 	*x = PlanTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +602,7 @@ func (x *PlanTaskResponse) String() string {
 func (*PlanTaskResponse) ProtoMessage() {}
 
 func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[8]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +615,7 @@ func (x *PlanTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanTaskResponse.ProtoReflect.Descriptor instead.
 func (*PlanTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{8}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanTaskResponse) GetDecision() *Decision {
@@ -510,7 +642,7 @@ type GetTaskRequest struct {
 
 func (x *GetTaskRequest) Reset() {
 	*x = GetTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +654,7 @@ func (x *GetTaskRequest) String() string {
 func (*GetTaskRequest) ProtoMessage() {}
 
 func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[9]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +667,7 @@ func (x *GetTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskRequest.ProtoReflect.Descriptor instead.
 func (*GetTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{9}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetTaskRequest) GetRequestId() string {
@@ -561,7 +693,7 @@ type GetTaskResponse struct {
 
 func (x *GetTaskResponse) Reset() {
 	*x = GetTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +705,7 @@ func (x *GetTaskResponse) String() string {
 func (*GetTaskResponse) ProtoMessage() {}
 
 func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[10]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +718,7 @@ func (x *GetTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTaskResponse.ProtoReflect.Descriptor instead.
 func (*GetTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{10}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetTaskResponse) GetTask() *Task {
@@ -606,7 +738,7 @@ type ExplainTaskRequest struct {
 
 func (x *ExplainTaskRequest) Reset() {
 	*x = ExplainTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +750,7 @@ func (x *ExplainTaskRequest) String() string {
 func (*ExplainTaskRequest) ProtoMessage() {}
 
 func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[11]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +763,7 @@ func (x *ExplainTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskRequest.ProtoReflect.Descriptor instead.
 func (*ExplainTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{11}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExplainTaskRequest) GetRequestId() string {
@@ -661,7 +793,7 @@ type ExplainTaskResponse struct {
 
 func (x *ExplainTaskResponse) Reset() {
 	*x = ExplainTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +805,7 @@ func (x *ExplainTaskResponse) String() string {
 func (*ExplainTaskResponse) ProtoMessage() {}
 
 func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[12]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +818,7 @@ func (x *ExplainTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainTaskResponse.ProtoReflect.Descriptor instead.
 func (*ExplainTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{12}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExplainTaskResponse) GetTask() *Task {
@@ -720,7 +852,7 @@ type CancelTaskRequest struct {
 
 func (x *CancelTaskRequest) Reset() {
 	*x = CancelTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +864,7 @@ func (x *CancelTaskRequest) String() string {
 func (*CancelTaskRequest) ProtoMessage() {}
 
 func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[13]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +877,7 @@ func (x *CancelTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskRequest.ProtoReflect.Descriptor instead.
 func (*CancelTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{13}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CancelTaskRequest) GetRequestId() string {
@@ -771,7 +903,7 @@ type CancelTaskResponse struct {
 
 func (x *CancelTaskResponse) Reset() {
 	*x = CancelTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +915,7 @@ func (x *CancelTaskResponse) String() string {
 func (*CancelTaskResponse) ProtoMessage() {}
 
 func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[14]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,10 +928,402 @@ func (x *CancelTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelTaskResponse.ProtoReflect.Descriptor instead.
 func (*CancelTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{14}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CancelTaskResponse) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+// CancelTasksRequest selects the tasks that match every field that is set. It needs one besides tenant.
+type CancelTasksRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tenant          string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Group           string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	Labels          map[string]string      `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	RequestIdPrefix string                 `protobuf:"bytes,4,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *CancelTasksRequest) Reset() {
+	*x = CancelTasksRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTasksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTasksRequest) ProtoMessage() {}
+
+func (x *CancelTasksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTasksRequest.ProtoReflect.Descriptor instead.
+func (*CancelTasksRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CancelTasksRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *CancelTasksRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *CancelTasksRequest) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *CancelTasksRequest) GetRequestIdPrefix() string {
+	if x != nil {
+		return x.RequestIdPrefix
+	}
+	return ""
+}
+
+type CancelTasksResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	CancelledCount uint64                 `protobuf:"varint,1,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
+	// No task that the call cancelled has an earlier finished_at.
+	StartedAt     *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTasksResponse) Reset() {
+	*x = CancelTasksResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTasksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTasksResponse) ProtoMessage() {}
+
+func (x *CancelTasksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTasksResponse.ProtoReflect.Descriptor instead.
+func (*CancelTasksResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CancelTasksResponse) GetCancelledCount() uint64 {
+	if x != nil {
+		return x.CancelledCount
+	}
+	return 0
+}
+
+func (x *CancelTasksResponse) GetStartedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.StartedAt
+	}
+	return nil
+}
+
+// TaskChanges replaces fields of a task's spec. An unset field keeps its value.
+type TaskChanges struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deadline      *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Priority      Priority               `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	MaxDuration   *durationpb.Duration   `protobuf:"bytes,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskChanges) Reset() {
+	*x = TaskChanges{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskChanges) ProtoMessage() {}
+
+func (x *TaskChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskChanges.ProtoReflect.Descriptor instead.
+func (*TaskChanges) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TaskChanges) GetDeadline() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
+func (x *TaskChanges) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_UNSPECIFIED
+}
+
+func (x *TaskChanges) GetMaxDuration() *durationpb.Duration {
+	if x != nil {
+		return x.MaxDuration
+	}
+	return nil
+}
+
+type UpdateTaskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Changes       *TaskChanges           `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateTaskRequest) Reset() {
+	*x = UpdateTaskRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateTaskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateTaskRequest) ProtoMessage() {}
+
+func (x *UpdateTaskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateTaskRequest.ProtoReflect.Descriptor instead.
+func (*UpdateTaskRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *UpdateTaskRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateTaskRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *UpdateTaskRequest) GetChanges() *TaskChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type UpdateTaskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateTaskResponse) Reset() {
+	*x = UpdateTaskResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateTaskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateTaskResponse) ProtoMessage() {}
+
+func (x *UpdateTaskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateTaskResponse.ProtoReflect.Descriptor instead.
+func (*UpdateTaskResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *UpdateTaskResponse) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+type RequeueTaskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Tenant    string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Optional.
+	Changes       *TaskChanges `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequeueTaskRequest) Reset() {
+	*x = RequeueTaskRequest{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequeueTaskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequeueTaskRequest) ProtoMessage() {}
+
+func (x *RequeueTaskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequeueTaskRequest.ProtoReflect.Descriptor instead.
+func (*RequeueTaskRequest) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RequeueTaskRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RequeueTaskRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *RequeueTaskRequest) GetChanges() *TaskChanges {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type RequeueTaskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequeueTaskResponse) Reset() {
+	*x = RequeueTaskResponse{}
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequeueTaskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequeueTaskResponse) ProtoMessage() {}
+
+func (x *RequeueTaskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequeueTaskResponse.ProtoReflect.Descriptor instead.
+func (*RequeueTaskResponse) Descriptor() ([]byte, []int) {
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RequeueTaskResponse) GetTask() *Task {
 	if x != nil {
 		return x.Task
 	}
@@ -818,7 +1342,7 @@ type ApproveTaskRequest struct {
 
 func (x *ApproveTaskRequest) Reset() {
 	*x = ApproveTaskRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +1354,7 @@ func (x *ApproveTaskRequest) String() string {
 func (*ApproveTaskRequest) ProtoMessage() {}
 
 func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[15]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +1367,7 @@ func (x *ApproveTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskRequest.ProtoReflect.Descriptor instead.
 func (*ApproveTaskRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{15}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApproveTaskRequest) GetRequestId() string {
@@ -876,7 +1400,7 @@ type ApproveTaskResponse struct {
 
 func (x *ApproveTaskResponse) Reset() {
 	*x = ApproveTaskResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -888,7 +1412,7 @@ func (x *ApproveTaskResponse) String() string {
 func (*ApproveTaskResponse) ProtoMessage() {}
 
 func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[16]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -901,7 +1425,7 @@ func (x *ApproveTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveTaskResponse.ProtoReflect.Descriptor instead.
 func (*ApproveTaskResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{16}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApproveTaskResponse) GetTask() *Task {
@@ -921,7 +1445,7 @@ type ListDecisionsRequest struct {
 
 func (x *ListDecisionsRequest) Reset() {
 	*x = ListDecisionsRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1457,7 @@ func (x *ListDecisionsRequest) String() string {
 func (*ListDecisionsRequest) ProtoMessage() {}
 
 func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[17]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1470,7 @@ func (x *ListDecisionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsRequest.ProtoReflect.Descriptor instead.
 func (*ListDecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{17}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListDecisionsRequest) GetRequestId() string {
@@ -973,7 +1497,7 @@ type ListDecisionsResponse struct {
 
 func (x *ListDecisionsResponse) Reset() {
 	*x = ListDecisionsResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1509,7 @@ func (x *ListDecisionsResponse) String() string {
 func (*ListDecisionsResponse) ProtoMessage() {}
 
 func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[18]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1522,7 @@ func (x *ListDecisionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDecisionsResponse.ProtoReflect.Descriptor instead.
 func (*ListDecisionsResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{18}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListDecisionsResponse) GetDecisions() []*Decision {
@@ -1021,13 +1545,14 @@ type TaskFilter struct {
 	// With a tenant, a list reads only the tasks that have this prefix.
 	RequestIdPrefix    string `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
 	RequestIdSubstring string `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
+	Group              string `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TaskFilter) Reset() {
 	*x = TaskFilter{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1564,7 @@ func (x *TaskFilter) String() string {
 func (*TaskFilter) ProtoMessage() {}
 
 func (x *TaskFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[19]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1577,7 @@ func (x *TaskFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskFilter.ProtoReflect.Descriptor instead.
 func (*TaskFilter) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{19}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TaskFilter) GetTenant() string {
@@ -1111,6 +1636,13 @@ func (x *TaskFilter) GetRequestIdSubstring() string {
 	return ""
 }
 
+func (x *TaskFilter) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 type ListTasksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Filter        *TaskFilter            `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
@@ -1122,7 +1654,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1666,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[20]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1679,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{20}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTasksRequest) GetFilter() *TaskFilter {
@@ -1182,7 +1714,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1726,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[21]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1739,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{21}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTasksResponse) GetTasks() []*Task {
@@ -1238,7 +1770,7 @@ type WatchTasksRequest struct {
 
 func (x *WatchTasksRequest) Reset() {
 	*x = WatchTasksRequest{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1782,7 @@ func (x *WatchTasksRequest) String() string {
 func (*WatchTasksRequest) ProtoMessage() {}
 
 func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[22]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1795,7 @@ func (x *WatchTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksRequest.ProtoReflect.Descriptor instead.
 func (*WatchTasksRequest) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{22}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchTasksRequest) GetFilter() *TaskFilter {
@@ -1302,7 +1834,7 @@ type WatchTasksResponse struct {
 
 func (x *WatchTasksResponse) Reset() {
 	*x = WatchTasksResponse{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1314,7 +1846,7 @@ func (x *WatchTasksResponse) String() string {
 func (*WatchTasksResponse) ProtoMessage() {}
 
 func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[23]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1327,7 +1859,7 @@ func (x *WatchTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchTasksResponse.ProtoReflect.Descriptor instead.
 func (*WatchTasksResponse) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{23}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchTasksResponse) GetCommits() []*Commit {
@@ -1374,7 +1906,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1918,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_umbra_v1_task_service_proto_msgTypes[24]
+	mi := &file_umbra_v1_task_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1931,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{24}
+	return file_umbra_v1_task_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Commit) GetShard() uint32 {
@@ -1441,7 +1973,7 @@ var File_umbra_v1_task_service_proto protoreflect.FileDescriptor
 
 const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bumbra/v1/task_service.proto\x12\bumbra.v1\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14umbra/v1/fleet.proto\x1a\x13umbra/v1/task.proto\"r\n" +
+	"\x1bumbra/v1/task_service.proto\x12\bumbra.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x14umbra/v1/fleet.proto\x1a\x13umbra/v1/task.proto\"r\n" +
 	"\x11SubmitTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12&\n" +
@@ -1459,7 +1991,17 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\n" +
 	"error_code\x18\x02 \x01(\rR\terrorCode\x12#\n" +
 	"\rerror_message\x18\x03 \x01(\tR\ferrorMessage\x12#\n" +
-	"\rrequest_index\x18\x04 \x01(\x04R\frequestIndex\"\x12\n" +
+	"\rrequest_index\x18\x04 \x01(\x04R\frequestIndex\"\x8b\x01\n" +
+	"\x16SubmitTaskArrayRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12&\n" +
+	"\x04spec\x18\x02 \x01(\v2\x12.umbra.v1.TaskSpecR\x04spec\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04size\x18\x04 \x01(\rR\x04size\"\x8d\x01\n" +
+	"\x17SubmitTaskArrayResponse\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12%\n" +
+	"\x0erejected_count\x18\x02 \x01(\rR\rrejectedCount\x125\n" +
+	"\x0efirst_rejected\x18\x03 \x01(\v2\x0e.umbra.v1.TaskR\rfirstRejected\"\x12\n" +
 	"\x10GetRoutesRequest\"[\n" +
 	"\x11GetRoutesResponse\x12\x14\n" +
 	"\x05slots\x18\x01 \x03(\rR\x05slots\x12\x18\n" +
@@ -1490,6 +2032,36 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"8\n" +
 	"\x12CancelTaskResponse\x12\"\n" +
+	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\"\xeb\x01\n" +
+	"\x12CancelTasksRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12@\n" +
+	"\x06labels\x18\x03 \x03(\v2(.umbra.v1.CancelTasksRequest.LabelsEntryR\x06labels\x12*\n" +
+	"\x11request_id_prefix\x18\x04 \x01(\tR\x0frequestIdPrefix\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x13CancelTasksResponse\x12'\n" +
+	"\x0fcancelled_count\x18\x01 \x01(\x04R\x0ecancelledCount\x129\n" +
+	"\n" +
+	"started_at\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\tstartedAt\"\xb3\x01\n" +
+	"\vTaskChanges\x126\n" +
+	"\bdeadline\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x12.\n" +
+	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12<\n" +
+	"\fmax_duration\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\vmaxDuration\"{\n" +
+	"\x11UpdateTaskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12/\n" +
+	"\achanges\x18\x03 \x01(\v2\x15.umbra.v1.TaskChangesR\achanges\"8\n" +
+	"\x12UpdateTaskResponse\x12\"\n" +
+	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\"|\n" +
+	"\x12RequeueTaskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12/\n" +
+	"\achanges\x18\x03 \x01(\v2\x15.umbra.v1.TaskChangesR\achanges\"9\n" +
+	"\x13RequeueTaskResponse\x12\"\n" +
 	"\x04task\x18\x01 \x01(\v2\x0e.umbra.v1.TaskR\x04task\"g\n" +
 	"\x12ApproveTaskRequest\x12\x1d\n" +
 	"\n" +
@@ -1503,7 +2075,7 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"I\n" +
 	"\x15ListDecisionsResponse\x120\n" +
-	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\x88\x03\n" +
+	"\tdecisions\x18\x01 \x03(\v2\x12.umbra.v1.DecisionR\tdecisions\"\x9e\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12+\n" +
@@ -1514,7 +2086,8 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\vrequest_ids\x18\x06 \x03(\tR\n" +
 	"requestIds\x12*\n" +
 	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x120\n" +
-	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x1a9\n" +
+	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05group\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"|\n" +
@@ -1540,17 +2113,22 @@ const file_umbra_v1_task_service_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
 	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12$\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x0e.umbra.v1.TaskR\x05tasks\x12$\n" +
-	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\x83\a\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.umbra.v1.CellR\x05cells2\xbc\t\n" +
 	"\vTaskService\x12G\n" +
 	"\n" +
 	"SubmitTask\x12\x1b.umbra.v1.SubmitTaskRequest\x1a\x1c.umbra.v1.SubmitTaskResponse\x12N\n" +
 	"\vSubmitTasks\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse(\x010\x01\x12N\n" +
-	"\x0fSubmitTaskBatch\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse\x12A\n" +
+	"\x0fSubmitTaskBatch\x12\x1c.umbra.v1.SubmitTasksRequest\x1a\x1d.umbra.v1.SubmitTasksResponse\x12V\n" +
+	"\x0fSubmitTaskArray\x12 .umbra.v1.SubmitTaskArrayRequest\x1a!.umbra.v1.SubmitTaskArrayResponse\x12A\n" +
 	"\bPlanTask\x12\x19.umbra.v1.PlanTaskRequest\x1a\x1a.umbra.v1.PlanTaskResponse\x12>\n" +
 	"\aGetTask\x12\x18.umbra.v1.GetTaskRequest\x1a\x19.umbra.v1.GetTaskResponse\x12J\n" +
 	"\vExplainTask\x12\x1c.umbra.v1.ExplainTaskRequest\x1a\x1d.umbra.v1.ExplainTaskResponse\x12G\n" +
 	"\n" +
 	"CancelTask\x12\x1b.umbra.v1.CancelTaskRequest\x1a\x1c.umbra.v1.CancelTaskResponse\x12J\n" +
+	"\vCancelTasks\x12\x1c.umbra.v1.CancelTasksRequest\x1a\x1d.umbra.v1.CancelTasksResponse\x12G\n" +
+	"\n" +
+	"UpdateTask\x12\x1b.umbra.v1.UpdateTaskRequest\x1a\x1c.umbra.v1.UpdateTaskResponse\x12J\n" +
+	"\vRequeueTask\x12\x1c.umbra.v1.RequeueTaskRequest\x1a\x1d.umbra.v1.RequeueTaskResponse\x12J\n" +
 	"\vApproveTask\x12\x1c.umbra.v1.ApproveTaskRequest\x1a\x1d.umbra.v1.ApproveTaskResponse\x12P\n" +
 	"\rListDecisions\x12\x1e.umbra.v1.ListDecisionsRequest\x1a\x1f.umbra.v1.ListDecisionsResponse\x12D\n" +
 	"\tListTasks\x12\x1a.umbra.v1.ListTasksRequest\x1a\x1b.umbra.v1.ListTasksResponse\x12I\n" +
@@ -1570,97 +2148,128 @@ func file_umbra_v1_task_service_proto_rawDescGZIP() []byte {
 	return file_umbra_v1_task_service_proto_rawDescData
 }
 
-var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_umbra_v1_task_service_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_umbra_v1_task_service_proto_goTypes = []any{
-	(*SubmitTaskRequest)(nil),     // 0: umbra.v1.SubmitTaskRequest
-	(*SubmitTaskResponse)(nil),    // 1: umbra.v1.SubmitTaskResponse
-	(*SubmitTasksRequest)(nil),    // 2: umbra.v1.SubmitTasksRequest
-	(*SubmitTasksResponse)(nil),   // 3: umbra.v1.SubmitTasksResponse
-	(*SubmitResult)(nil),          // 4: umbra.v1.SubmitResult
-	(*GetRoutesRequest)(nil),      // 5: umbra.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil),     // 6: umbra.v1.GetRoutesResponse
-	(*PlanTaskRequest)(nil),       // 7: umbra.v1.PlanTaskRequest
-	(*PlanTaskResponse)(nil),      // 8: umbra.v1.PlanTaskResponse
-	(*GetTaskRequest)(nil),        // 9: umbra.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),       // 10: umbra.v1.GetTaskResponse
-	(*ExplainTaskRequest)(nil),    // 11: umbra.v1.ExplainTaskRequest
-	(*ExplainTaskResponse)(nil),   // 12: umbra.v1.ExplainTaskResponse
-	(*CancelTaskRequest)(nil),     // 13: umbra.v1.CancelTaskRequest
-	(*CancelTaskResponse)(nil),    // 14: umbra.v1.CancelTaskResponse
-	(*ApproveTaskRequest)(nil),    // 15: umbra.v1.ApproveTaskRequest
-	(*ApproveTaskResponse)(nil),   // 16: umbra.v1.ApproveTaskResponse
-	(*ListDecisionsRequest)(nil),  // 17: umbra.v1.ListDecisionsRequest
-	(*ListDecisionsResponse)(nil), // 18: umbra.v1.ListDecisionsResponse
-	(*TaskFilter)(nil),            // 19: umbra.v1.TaskFilter
-	(*ListTasksRequest)(nil),      // 20: umbra.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),     // 21: umbra.v1.ListTasksResponse
-	(*WatchTasksRequest)(nil),     // 22: umbra.v1.WatchTasksRequest
-	(*WatchTasksResponse)(nil),    // 23: umbra.v1.WatchTasksResponse
-	(*Commit)(nil),                // 24: umbra.v1.Commit
-	nil,                           // 25: umbra.v1.TaskFilter.LabelsEntry
-	(*TaskSpec)(nil),              // 26: umbra.v1.TaskSpec
-	(*Task)(nil),                  // 27: umbra.v1.Task
-	(*Decision)(nil),              // 28: umbra.v1.Decision
-	(*Segment)(nil),               // 29: umbra.v1.Segment
-	(TaskState)(0),                // 30: umbra.v1.TaskState
-	(Outcome)(0),                  // 31: umbra.v1.Outcome
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*Cell)(nil),                  // 33: umbra.v1.Cell
+	(*SubmitTaskRequest)(nil),       // 0: umbra.v1.SubmitTaskRequest
+	(*SubmitTaskResponse)(nil),      // 1: umbra.v1.SubmitTaskResponse
+	(*SubmitTasksRequest)(nil),      // 2: umbra.v1.SubmitTasksRequest
+	(*SubmitTasksResponse)(nil),     // 3: umbra.v1.SubmitTasksResponse
+	(*SubmitResult)(nil),            // 4: umbra.v1.SubmitResult
+	(*SubmitTaskArrayRequest)(nil),  // 5: umbra.v1.SubmitTaskArrayRequest
+	(*SubmitTaskArrayResponse)(nil), // 6: umbra.v1.SubmitTaskArrayResponse
+	(*GetRoutesRequest)(nil),        // 7: umbra.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil),       // 8: umbra.v1.GetRoutesResponse
+	(*PlanTaskRequest)(nil),         // 9: umbra.v1.PlanTaskRequest
+	(*PlanTaskResponse)(nil),        // 10: umbra.v1.PlanTaskResponse
+	(*GetTaskRequest)(nil),          // 11: umbra.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),         // 12: umbra.v1.GetTaskResponse
+	(*ExplainTaskRequest)(nil),      // 13: umbra.v1.ExplainTaskRequest
+	(*ExplainTaskResponse)(nil),     // 14: umbra.v1.ExplainTaskResponse
+	(*CancelTaskRequest)(nil),       // 15: umbra.v1.CancelTaskRequest
+	(*CancelTaskResponse)(nil),      // 16: umbra.v1.CancelTaskResponse
+	(*CancelTasksRequest)(nil),      // 17: umbra.v1.CancelTasksRequest
+	(*CancelTasksResponse)(nil),     // 18: umbra.v1.CancelTasksResponse
+	(*TaskChanges)(nil),             // 19: umbra.v1.TaskChanges
+	(*UpdateTaskRequest)(nil),       // 20: umbra.v1.UpdateTaskRequest
+	(*UpdateTaskResponse)(nil),      // 21: umbra.v1.UpdateTaskResponse
+	(*RequeueTaskRequest)(nil),      // 22: umbra.v1.RequeueTaskRequest
+	(*RequeueTaskResponse)(nil),     // 23: umbra.v1.RequeueTaskResponse
+	(*ApproveTaskRequest)(nil),      // 24: umbra.v1.ApproveTaskRequest
+	(*ApproveTaskResponse)(nil),     // 25: umbra.v1.ApproveTaskResponse
+	(*ListDecisionsRequest)(nil),    // 26: umbra.v1.ListDecisionsRequest
+	(*ListDecisionsResponse)(nil),   // 27: umbra.v1.ListDecisionsResponse
+	(*TaskFilter)(nil),              // 28: umbra.v1.TaskFilter
+	(*ListTasksRequest)(nil),        // 29: umbra.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),       // 30: umbra.v1.ListTasksResponse
+	(*WatchTasksRequest)(nil),       // 31: umbra.v1.WatchTasksRequest
+	(*WatchTasksResponse)(nil),      // 32: umbra.v1.WatchTasksResponse
+	(*Commit)(nil),                  // 33: umbra.v1.Commit
+	nil,                             // 34: umbra.v1.CancelTasksRequest.LabelsEntry
+	nil,                             // 35: umbra.v1.TaskFilter.LabelsEntry
+	(*TaskSpec)(nil),                // 36: umbra.v1.TaskSpec
+	(*Task)(nil),                    // 37: umbra.v1.Task
+	(*Decision)(nil),                // 38: umbra.v1.Decision
+	(*Segment)(nil),                 // 39: umbra.v1.Segment
+	(*timestamppb.Timestamp)(nil),   // 40: google.protobuf.Timestamp
+	(Priority)(0),                   // 41: umbra.v1.Priority
+	(*durationpb.Duration)(nil),     // 42: google.protobuf.Duration
+	(TaskState)(0),                  // 43: umbra.v1.TaskState
+	(Outcome)(0),                    // 44: umbra.v1.Outcome
+	(*Cell)(nil),                    // 45: umbra.v1.Cell
 }
 var file_umbra_v1_task_service_proto_depIdxs = []int32{
-	26, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	27, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
+	36, // 0: umbra.v1.SubmitTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	37, // 1: umbra.v1.SubmitTaskResponse.task:type_name -> umbra.v1.Task
 	0,  // 2: umbra.v1.SubmitTasksRequest.requests:type_name -> umbra.v1.SubmitTaskRequest
 	4,  // 3: umbra.v1.SubmitTasksResponse.results:type_name -> umbra.v1.SubmitResult
-	27, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
-	26, // 5: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
-	28, // 6: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
-	29, // 7: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
-	27, // 8: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
-	27, // 9: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
-	28, // 10: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
-	27, // 11: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
-	27, // 12: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
-	28, // 13: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
-	30, // 14: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
-	31, // 15: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
-	25, // 16: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
-	19, // 17: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	27, // 18: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
-	19, // 19: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
-	24, // 20: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
-	32, // 21: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
-	27, // 22: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
-	33, // 23: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
-	0,  // 24: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
-	2,  // 25: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
-	2,  // 26: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
-	7,  // 27: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
-	9,  // 28: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
-	11, // 29: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
-	13, // 30: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
-	15, // 31: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
-	17, // 32: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
-	20, // 33: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
-	22, // 34: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
-	5,  // 35: umbra.v1.TaskService.GetRoutes:input_type -> umbra.v1.GetRoutesRequest
-	1,  // 36: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
-	3,  // 37: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
-	3,  // 38: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
-	8,  // 39: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
-	10, // 40: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
-	12, // 41: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
-	14, // 42: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
-	16, // 43: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
-	18, // 44: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
-	21, // 45: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
-	23, // 46: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
-	6,  // 47: umbra.v1.TaskService.GetRoutes:output_type -> umbra.v1.GetRoutesResponse
-	36, // [36:48] is the sub-list for method output_type
-	24, // [24:36] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	37, // 4: umbra.v1.SubmitResult.task:type_name -> umbra.v1.Task
+	36, // 5: umbra.v1.SubmitTaskArrayRequest.spec:type_name -> umbra.v1.TaskSpec
+	37, // 6: umbra.v1.SubmitTaskArrayResponse.first_rejected:type_name -> umbra.v1.Task
+	36, // 7: umbra.v1.PlanTaskRequest.spec:type_name -> umbra.v1.TaskSpec
+	38, // 8: umbra.v1.PlanTaskResponse.decision:type_name -> umbra.v1.Decision
+	39, // 9: umbra.v1.PlanTaskResponse.reservation:type_name -> umbra.v1.Segment
+	37, // 10: umbra.v1.GetTaskResponse.task:type_name -> umbra.v1.Task
+	37, // 11: umbra.v1.ExplainTaskResponse.task:type_name -> umbra.v1.Task
+	38, // 12: umbra.v1.ExplainTaskResponse.outlook:type_name -> umbra.v1.Decision
+	37, // 13: umbra.v1.CancelTaskResponse.task:type_name -> umbra.v1.Task
+	34, // 14: umbra.v1.CancelTasksRequest.labels:type_name -> umbra.v1.CancelTasksRequest.LabelsEntry
+	40, // 15: umbra.v1.CancelTasksResponse.started_at:type_name -> google.protobuf.Timestamp
+	40, // 16: umbra.v1.TaskChanges.deadline:type_name -> google.protobuf.Timestamp
+	41, // 17: umbra.v1.TaskChanges.priority:type_name -> umbra.v1.Priority
+	42, // 18: umbra.v1.TaskChanges.max_duration:type_name -> google.protobuf.Duration
+	19, // 19: umbra.v1.UpdateTaskRequest.changes:type_name -> umbra.v1.TaskChanges
+	37, // 20: umbra.v1.UpdateTaskResponse.task:type_name -> umbra.v1.Task
+	19, // 21: umbra.v1.RequeueTaskRequest.changes:type_name -> umbra.v1.TaskChanges
+	37, // 22: umbra.v1.RequeueTaskResponse.task:type_name -> umbra.v1.Task
+	37, // 23: umbra.v1.ApproveTaskResponse.task:type_name -> umbra.v1.Task
+	38, // 24: umbra.v1.ListDecisionsResponse.decisions:type_name -> umbra.v1.Decision
+	43, // 25: umbra.v1.TaskFilter.states:type_name -> umbra.v1.TaskState
+	44, // 26: umbra.v1.TaskFilter.outcomes:type_name -> umbra.v1.Outcome
+	35, // 27: umbra.v1.TaskFilter.labels:type_name -> umbra.v1.TaskFilter.LabelsEntry
+	28, // 28: umbra.v1.ListTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	37, // 29: umbra.v1.ListTasksResponse.tasks:type_name -> umbra.v1.Task
+	28, // 30: umbra.v1.WatchTasksRequest.filter:type_name -> umbra.v1.TaskFilter
+	33, // 31: umbra.v1.WatchTasksResponse.commits:type_name -> umbra.v1.Commit
+	40, // 32: umbra.v1.Commit.time:type_name -> google.protobuf.Timestamp
+	37, // 33: umbra.v1.Commit.tasks:type_name -> umbra.v1.Task
+	45, // 34: umbra.v1.Commit.cells:type_name -> umbra.v1.Cell
+	0,  // 35: umbra.v1.TaskService.SubmitTask:input_type -> umbra.v1.SubmitTaskRequest
+	2,  // 36: umbra.v1.TaskService.SubmitTasks:input_type -> umbra.v1.SubmitTasksRequest
+	2,  // 37: umbra.v1.TaskService.SubmitTaskBatch:input_type -> umbra.v1.SubmitTasksRequest
+	5,  // 38: umbra.v1.TaskService.SubmitTaskArray:input_type -> umbra.v1.SubmitTaskArrayRequest
+	9,  // 39: umbra.v1.TaskService.PlanTask:input_type -> umbra.v1.PlanTaskRequest
+	11, // 40: umbra.v1.TaskService.GetTask:input_type -> umbra.v1.GetTaskRequest
+	13, // 41: umbra.v1.TaskService.ExplainTask:input_type -> umbra.v1.ExplainTaskRequest
+	15, // 42: umbra.v1.TaskService.CancelTask:input_type -> umbra.v1.CancelTaskRequest
+	17, // 43: umbra.v1.TaskService.CancelTasks:input_type -> umbra.v1.CancelTasksRequest
+	20, // 44: umbra.v1.TaskService.UpdateTask:input_type -> umbra.v1.UpdateTaskRequest
+	22, // 45: umbra.v1.TaskService.RequeueTask:input_type -> umbra.v1.RequeueTaskRequest
+	24, // 46: umbra.v1.TaskService.ApproveTask:input_type -> umbra.v1.ApproveTaskRequest
+	26, // 47: umbra.v1.TaskService.ListDecisions:input_type -> umbra.v1.ListDecisionsRequest
+	29, // 48: umbra.v1.TaskService.ListTasks:input_type -> umbra.v1.ListTasksRequest
+	31, // 49: umbra.v1.TaskService.WatchTasks:input_type -> umbra.v1.WatchTasksRequest
+	7,  // 50: umbra.v1.TaskService.GetRoutes:input_type -> umbra.v1.GetRoutesRequest
+	1,  // 51: umbra.v1.TaskService.SubmitTask:output_type -> umbra.v1.SubmitTaskResponse
+	3,  // 52: umbra.v1.TaskService.SubmitTasks:output_type -> umbra.v1.SubmitTasksResponse
+	3,  // 53: umbra.v1.TaskService.SubmitTaskBatch:output_type -> umbra.v1.SubmitTasksResponse
+	6,  // 54: umbra.v1.TaskService.SubmitTaskArray:output_type -> umbra.v1.SubmitTaskArrayResponse
+	10, // 55: umbra.v1.TaskService.PlanTask:output_type -> umbra.v1.PlanTaskResponse
+	12, // 56: umbra.v1.TaskService.GetTask:output_type -> umbra.v1.GetTaskResponse
+	14, // 57: umbra.v1.TaskService.ExplainTask:output_type -> umbra.v1.ExplainTaskResponse
+	16, // 58: umbra.v1.TaskService.CancelTask:output_type -> umbra.v1.CancelTaskResponse
+	18, // 59: umbra.v1.TaskService.CancelTasks:output_type -> umbra.v1.CancelTasksResponse
+	21, // 60: umbra.v1.TaskService.UpdateTask:output_type -> umbra.v1.UpdateTaskResponse
+	23, // 61: umbra.v1.TaskService.RequeueTask:output_type -> umbra.v1.RequeueTaskResponse
+	25, // 62: umbra.v1.TaskService.ApproveTask:output_type -> umbra.v1.ApproveTaskResponse
+	27, // 63: umbra.v1.TaskService.ListDecisions:output_type -> umbra.v1.ListDecisionsResponse
+	30, // 64: umbra.v1.TaskService.ListTasks:output_type -> umbra.v1.ListTasksResponse
+	32, // 65: umbra.v1.TaskService.WatchTasks:output_type -> umbra.v1.WatchTasksResponse
+	8,  // 66: umbra.v1.TaskService.GetRoutes:output_type -> umbra.v1.GetRoutesResponse
+	51, // [51:67] is the sub-list for method output_type
+	35, // [35:51] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_umbra_v1_task_service_proto_init() }
@@ -1676,7 +2285,7 @@ func file_umbra_v1_task_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_umbra_v1_task_service_proto_rawDesc), len(file_umbra_v1_task_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,10 +22,14 @@ const (
 	TaskService_SubmitTask_FullMethodName      = "/umbra.v1.TaskService/SubmitTask"
 	TaskService_SubmitTasks_FullMethodName     = "/umbra.v1.TaskService/SubmitTasks"
 	TaskService_SubmitTaskBatch_FullMethodName = "/umbra.v1.TaskService/SubmitTaskBatch"
+	TaskService_SubmitTaskArray_FullMethodName = "/umbra.v1.TaskService/SubmitTaskArray"
 	TaskService_PlanTask_FullMethodName        = "/umbra.v1.TaskService/PlanTask"
 	TaskService_GetTask_FullMethodName         = "/umbra.v1.TaskService/GetTask"
 	TaskService_ExplainTask_FullMethodName     = "/umbra.v1.TaskService/ExplainTask"
 	TaskService_CancelTask_FullMethodName      = "/umbra.v1.TaskService/CancelTask"
+	TaskService_CancelTasks_FullMethodName     = "/umbra.v1.TaskService/CancelTasks"
+	TaskService_UpdateTask_FullMethodName      = "/umbra.v1.TaskService/UpdateTask"
+	TaskService_RequeueTask_FullMethodName     = "/umbra.v1.TaskService/RequeueTask"
 	TaskService_ApproveTask_FullMethodName     = "/umbra.v1.TaskService/ApproveTask"
 	TaskService_ListDecisions_FullMethodName   = "/umbra.v1.TaskService/ListDecisions"
 	TaskService_ListTasks_FullMethodName       = "/umbra.v1.TaskService/ListTasks"
@@ -46,12 +50,20 @@ type TaskServiceClient interface {
 	SubmitTasks(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubmitTasksRequest, SubmitTasksResponse], error)
 	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
 	SubmitTaskBatch(ctx context.Context, in *SubmitTasksRequest, opts ...grpc.CallOption) (*SubmitTasksResponse, error)
+	// SubmitTaskArray submits the tasks ID-0 to ID-(size-1) from one spec. A repeated call completes an interrupted one.
+	SubmitTaskArray(ctx context.Context, in *SubmitTaskArrayRequest, opts ...grpc.CallOption) (*SubmitTaskArrayResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(ctx context.Context, in *PlanTaskRequest, opts ...grpc.CallOption) (*PlanTaskResponse, error)
 	GetTask(ctx context.Context, in *GetTaskRequest, opts ...grpc.CallOption) (*GetTaskResponse, error)
 	// ExplainTask evaluates what blocks a waiting task now.
 	ExplainTask(ctx context.Context, in *ExplainTaskRequest, opts ...grpc.CallOption) (*ExplainTaskResponse, error)
 	CancelTask(ctx context.Context, in *CancelTaskRequest, opts ...grpc.CallOption) (*CancelTaskResponse, error)
+	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that.
+	CancelTasks(ctx context.Context, in *CancelTasksRequest, opts ...grpc.CallOption) (*CancelTasksResponse, error)
+	// UpdateTask changes an unfinished task, as its next decision. A change that would reject the task is refused.
+	UpdateTask(ctx context.Context, in *UpdateTaskRequest, opts ...grpc.CallOption) (*UpdateTaskResponse, error)
+	// RequeueTask continues a failed or rejected task from its last checkpoint, as its next decision.
+	RequeueTask(ctx context.Context, in *RequeueTaskRequest, opts ...grpc.CallOption) (*RequeueTaskResponse, error)
 	// ApproveTask approves or denies a task that needs approval.
 	ApproveTask(ctx context.Context, in *ApproveTaskRequest, opts ...grpc.CallOption) (*ApproveTaskResponse, error)
 	ListDecisions(ctx context.Context, in *ListDecisionsRequest, opts ...grpc.CallOption) (*ListDecisionsResponse, error)
@@ -104,6 +116,16 @@ func (c *taskServiceClient) SubmitTaskBatch(ctx context.Context, in *SubmitTasks
 	return out, nil
 }
 
+func (c *taskServiceClient) SubmitTaskArray(ctx context.Context, in *SubmitTaskArrayRequest, opts ...grpc.CallOption) (*SubmitTaskArrayResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SubmitTaskArrayResponse)
+	err := c.cc.Invoke(ctx, TaskService_SubmitTaskArray_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *taskServiceClient) PlanTask(ctx context.Context, in *PlanTaskRequest, opts ...grpc.CallOption) (*PlanTaskResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PlanTaskResponse)
@@ -138,6 +160,36 @@ func (c *taskServiceClient) CancelTask(ctx context.Context, in *CancelTaskReques
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelTaskResponse)
 	err := c.cc.Invoke(ctx, TaskService_CancelTask_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *taskServiceClient) CancelTasks(ctx context.Context, in *CancelTasksRequest, opts ...grpc.CallOption) (*CancelTasksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CancelTasksResponse)
+	err := c.cc.Invoke(ctx, TaskService_CancelTasks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *taskServiceClient) UpdateTask(ctx context.Context, in *UpdateTaskRequest, opts ...grpc.CallOption) (*UpdateTaskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(UpdateTaskResponse)
+	err := c.cc.Invoke(ctx, TaskService_UpdateTask_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *taskServiceClient) RequeueTask(ctx context.Context, in *RequeueTaskRequest, opts ...grpc.CallOption) (*RequeueTaskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RequeueTaskResponse)
+	err := c.cc.Invoke(ctx, TaskService_RequeueTask_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -216,12 +268,20 @@ type TaskServiceServer interface {
 	SubmitTasks(grpc.BidiStreamingServer[SubmitTasksRequest, SubmitTasksResponse]) error
 	// Decides one batch of SubmitTasks in a unary call, which also works over HTTP/1.1.
 	SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error)
+	// SubmitTaskArray submits the tasks ID-0 to ID-(size-1) from one spec. A repeated call completes an interrupted one.
+	SubmitTaskArray(context.Context, *SubmitTaskArrayRequest) (*SubmitTaskArrayResponse, error)
 	// PlanTask returns the decision that a submission would get now, and commits nothing.
 	PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error)
 	GetTask(context.Context, *GetTaskRequest) (*GetTaskResponse, error)
 	// ExplainTask evaluates what blocks a waiting task now.
 	ExplainTask(context.Context, *ExplainTaskRequest) (*ExplainTaskResponse, error)
 	CancelTask(context.Context, *CancelTaskRequest) (*CancelTaskResponse, error)
+	// CancelTasks cancels the matching tasks that exist when the call commits. None of them starts after that.
+	CancelTasks(context.Context, *CancelTasksRequest) (*CancelTasksResponse, error)
+	// UpdateTask changes an unfinished task, as its next decision. A change that would reject the task is refused.
+	UpdateTask(context.Context, *UpdateTaskRequest) (*UpdateTaskResponse, error)
+	// RequeueTask continues a failed or rejected task from its last checkpoint, as its next decision.
+	RequeueTask(context.Context, *RequeueTaskRequest) (*RequeueTaskResponse, error)
 	// ApproveTask approves or denies a task that needs approval.
 	ApproveTask(context.Context, *ApproveTaskRequest) (*ApproveTaskResponse, error)
 	ListDecisions(context.Context, *ListDecisionsRequest) (*ListDecisionsResponse, error)
@@ -250,6 +310,9 @@ func (UnimplementedTaskServiceServer) SubmitTasks(grpc.BidiStreamingServer[Submi
 func (UnimplementedTaskServiceServer) SubmitTaskBatch(context.Context, *SubmitTasksRequest) (*SubmitTasksResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SubmitTaskBatch not implemented")
 }
+func (UnimplementedTaskServiceServer) SubmitTaskArray(context.Context, *SubmitTaskArrayRequest) (*SubmitTaskArrayResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SubmitTaskArray not implemented")
+}
 func (UnimplementedTaskServiceServer) PlanTask(context.Context, *PlanTaskRequest) (*PlanTaskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PlanTask not implemented")
 }
@@ -261,6 +324,15 @@ func (UnimplementedTaskServiceServer) ExplainTask(context.Context, *ExplainTaskR
 }
 func (UnimplementedTaskServiceServer) CancelTask(context.Context, *CancelTaskRequest) (*CancelTaskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelTask not implemented")
+}
+func (UnimplementedTaskServiceServer) CancelTasks(context.Context, *CancelTasksRequest) (*CancelTasksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CancelTasks not implemented")
+}
+func (UnimplementedTaskServiceServer) UpdateTask(context.Context, *UpdateTaskRequest) (*UpdateTaskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateTask not implemented")
+}
+func (UnimplementedTaskServiceServer) RequeueTask(context.Context, *RequeueTaskRequest) (*RequeueTaskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RequeueTask not implemented")
 }
 func (UnimplementedTaskServiceServer) ApproveTask(context.Context, *ApproveTaskRequest) (*ApproveTaskResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ApproveTask not implemented")
@@ -341,6 +413,24 @@ func _TaskService_SubmitTaskBatch_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TaskService_SubmitTaskArray_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitTaskArrayRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).SubmitTaskArray(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_SubmitTaskArray_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).SubmitTaskArray(ctx, req.(*SubmitTaskArrayRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TaskService_PlanTask_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PlanTaskRequest)
 	if err := dec(in); err != nil {
@@ -409,6 +499,60 @@ func _TaskService_CancelTask_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(TaskServiceServer).CancelTask(ctx, req.(*CancelTaskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TaskService_CancelTasks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CancelTasksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).CancelTasks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_CancelTasks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).CancelTasks(ctx, req.(*CancelTasksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TaskService_UpdateTask_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UpdateTaskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).UpdateTask(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_UpdateTask_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).UpdateTask(ctx, req.(*UpdateTaskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TaskService_RequeueTask_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RequeueTaskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TaskServiceServer).RequeueTask(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TaskService_RequeueTask_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TaskServiceServer).RequeueTask(ctx, req.(*RequeueTaskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -512,6 +656,10 @@ var TaskService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _TaskService_SubmitTaskBatch_Handler,
 		},
 		{
+			MethodName: "SubmitTaskArray",
+			Handler:    _TaskService_SubmitTaskArray_Handler,
+		},
+		{
 			MethodName: "PlanTask",
 			Handler:    _TaskService_PlanTask_Handler,
 		},
@@ -526,6 +674,18 @@ var TaskService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CancelTask",
 			Handler:    _TaskService_CancelTask_Handler,
+		},
+		{
+			MethodName: "CancelTasks",
+			Handler:    _TaskService_CancelTasks_Handler,
+		},
+		{
+			MethodName: "UpdateTask",
+			Handler:    _TaskService_UpdateTask_Handler,
+		},
+		{
+			MethodName: "RequeueTask",
+			Handler:    _TaskService_RequeueTask_Handler,
 		},
 		{
 			MethodName: "ApproveTask",

@@ -59,6 +59,8 @@ const (
 	Refusal_REFUSAL_PIN_EXPIRED Refusal = 50
 	// The cell is bound to another publisher.
 	Refusal_REFUSAL_WRONG_PUBLISHER Refusal = 51
+	// A dependency is not a task of the same group.
+	Refusal_REFUSAL_UNKNOWN_DEPENDENCY Refusal = 80
 )
 
 // Enum value maps for Refusal.
@@ -81,6 +83,7 @@ var (
 		14: "REFUSAL_UNKNOWN_COMMAND",
 		50: "REFUSAL_PIN_EXPIRED",
 		51: "REFUSAL_WRONG_PUBLISHER",
+		80: "REFUSAL_UNKNOWN_DEPENDENCY",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_NONE":                0,
@@ -100,6 +103,7 @@ var (
 		"REFUSAL_UNKNOWN_COMMAND":     14,
 		"REFUSAL_PIN_EXPIRED":         50,
 		"REFUSAL_WRONG_PUBLISHER":     51,
+		"REFUSAL_UNKNOWN_DEPENDENCY":  80,
 	}
 )
 
@@ -157,6 +161,9 @@ type Command struct {
 	//	*Command_RetireCell
 	//	*Command_FinishRestore
 	//	*Command_Refuse
+	//	*Command_CancelTasks
+	//	*Command_Update
+	//	*Command_Requeue
 	//	*Command_CordonCell
 	//	*Command_Maintenance
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
@@ -366,6 +373,33 @@ func (x *Command) GetRefuse() Refusal {
 	return Refusal_REFUSAL_NONE
 }
 
+func (x *Command) GetCancelTasks() *CancelTasksCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_CancelTasks); ok {
+			return x.CancelTasks
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetUpdate() *AmendCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Update); ok {
+			return x.Update
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRequeue() *AmendCommand {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Requeue); ok {
+			return x.Requeue
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetCordonCell() string {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_CordonCell); ok {
@@ -455,6 +489,18 @@ type Command_Refuse struct {
 	Refuse Refusal `protobuf:"varint,31,opt,name=refuse,proto3,enum=umbra.ledger.Refusal,oneof"`
 }
 
+type Command_CancelTasks struct {
+	CancelTasks *CancelTasksCommand `protobuf:"bytes,80,opt,name=cancel_tasks,json=cancelTasks,proto3,oneof"`
+}
+
+type Command_Update struct {
+	Update *AmendCommand `protobuf:"bytes,81,opt,name=update,proto3,oneof"`
+}
+
+type Command_Requeue struct {
+	Requeue *AmendCommand `protobuf:"bytes,82,opt,name=requeue,proto3,oneof"`
+}
+
 type Command_CordonCell struct {
 	CordonCell string `protobuf:"bytes,90,opt,name=cordon_cell,json=cordonCell,proto3,oneof"`
 }
@@ -494,6 +540,12 @@ func (*Command_RetireCell) isCommand_Kind() {}
 func (*Command_FinishRestore) isCommand_Kind() {}
 
 func (*Command_Refuse) isCommand_Kind() {}
+
+func (*Command_CancelTasks) isCommand_Kind() {}
+
+func (*Command_Update) isCommand_Kind() {}
+
+func (*Command_Requeue) isCommand_Kind() {}
 
 func (*Command_CordonCell) isCommand_Kind() {}
 
@@ -623,8 +675,10 @@ type SubmitCommand struct {
 	MayHaveOtherOwner bool `protobuf:"varint,8,opt,name=may_have_other_owner,json=mayHaveOtherOwner,proto3" json:"may_have_other_owner,omitempty"`
 	// If not 0, a new request is refused from this time on, because its inputs may no longer be pinned.
 	SubmissionDeadline int64 `protobuf:"varint,50,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The shard that decides the task's group.
+	GroupOwner    *uint32 `protobuf:"varint,80,opt,name=group_owner,json=groupOwner,proto3,oneof" json:"group_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitCommand) Reset() {
@@ -720,6 +774,128 @@ func (x *SubmitCommand) GetSubmissionDeadline() int64 {
 	return 0
 }
 
+func (x *SubmitCommand) GetGroupOwner() uint32 {
+	if x != nil && x.GroupOwner != nil {
+		return *x.GroupOwner
+	}
+	return 0
+}
+
+// CancelTasksCommand begins a cancellation, unless the setting of its call exists.
+type CancelTasksCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CallId        uint64                 `protobuf:"fixed64,1,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	Cancellation  *Cancellation          `protobuf:"bytes,2,opt,name=cancellation,proto3" json:"cancellation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelTasksCommand) Reset() {
+	*x = CancelTasksCommand{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelTasksCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelTasksCommand) ProtoMessage() {}
+
+func (x *CancelTasksCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelTasksCommand.ProtoReflect.Descriptor instead.
+func (*CancelTasksCommand) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CancelTasksCommand) GetCallId() uint64 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
+func (x *CancelTasksCommand) GetCancellation() *Cancellation {
+	if x != nil {
+		return x.Cancellation
+	}
+	return nil
+}
+
+type AmendCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *TaskKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A zero field keeps its value.
+	Changes *Amendment `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	// As in SubmitCommand.
+	SubmissionDeadline int64 `protobuf:"varint,3,opt,name=submission_deadline,json=submissionDeadline,proto3" json:"submission_deadline,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AmendCommand) Reset() {
+	*x = AmendCommand{}
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AmendCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AmendCommand) ProtoMessage() {}
+
+func (x *AmendCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AmendCommand.ProtoReflect.Descriptor instead.
+func (*AmendCommand) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AmendCommand) GetKey() *TaskKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *AmendCommand) GetChanges() *Amendment {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *AmendCommand) GetSubmissionDeadline() int64 {
+	if x != nil {
+		return x.SubmissionDeadline
+	}
+	return 0
+}
+
 type ApproveCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           *TaskKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -731,7 +907,7 @@ type ApproveCommand struct {
 
 func (x *ApproveCommand) Reset() {
 	*x = ApproveCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +919,7 @@ func (x *ApproveCommand) String() string {
 func (*ApproveCommand) ProtoMessage() {}
 
 func (x *ApproveCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +932,7 @@ func (x *ApproveCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveCommand.ProtoReflect.Descriptor instead.
 func (*ApproveCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ApproveCommand) GetKey() *TaskKey {
@@ -789,7 +965,7 @@ type PublishCommand struct {
 
 func (x *PublishCommand) Reset() {
 	*x = PublishCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +977,7 @@ func (x *PublishCommand) String() string {
 func (*PublishCommand) ProtoMessage() {}
 
 func (x *PublishCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +990,7 @@ func (x *PublishCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishCommand.ProtoReflect.Descriptor instead.
 func (*PublishCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PublishCommand) GetPublications() []*Publication {
@@ -837,7 +1013,7 @@ type Publication struct {
 
 func (x *Publication) Reset() {
 	*x = Publication{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +1025,7 @@ func (x *Publication) String() string {
 func (*Publication) ProtoMessage() {}
 
 func (x *Publication) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +1038,7 @@ func (x *Publication) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Publication.ProtoReflect.Descriptor instead.
 func (*Publication) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Publication) GetCell() string {
@@ -904,7 +1080,7 @@ type DrainCommand struct {
 
 func (x *DrainCommand) Reset() {
 	*x = DrainCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +1092,7 @@ func (x *DrainCommand) String() string {
 func (*DrainCommand) ProtoMessage() {}
 
 func (x *DrainCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1105,7 @@ func (x *DrainCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainCommand.ProtoReflect.Descriptor instead.
 func (*DrainCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DrainCommand) GetCell() string {
@@ -957,7 +1133,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1145,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1158,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MaintenanceCommand) GetCell() string {
@@ -1010,7 +1186,7 @@ type FinishRestoreCommand struct {
 
 func (x *FinishRestoreCommand) Reset() {
 	*x = FinishRestoreCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1198,7 @@ func (x *FinishRestoreCommand) String() string {
 func (*FinishRestoreCommand) ProtoMessage() {}
 
 func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1211,7 @@ func (x *FinishRestoreCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreCommand.ProtoReflect.Descriptor instead.
 func (*FinishRestoreCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishRestoreCommand) GetForce() bool {
@@ -1056,7 +1232,7 @@ type SettingsCommand struct {
 
 func (x *SettingsCommand) Reset() {
 	*x = SettingsCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1244,7 @@ func (x *SettingsCommand) String() string {
 func (*SettingsCommand) ProtoMessage() {}
 
 func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1257,7 @@ func (x *SettingsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingsCommand.ProtoReflect.Descriptor instead.
 func (*SettingsCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SettingsCommand) GetSettings() []*Setting {
@@ -1112,7 +1288,7 @@ type ArtifactCommand struct {
 
 func (x *ArtifactCommand) Reset() {
 	*x = ArtifactCommand{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1300,7 @@ func (x *ArtifactCommand) String() string {
 func (*ArtifactCommand) ProtoMessage() {}
 
 func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1313,7 @@ func (x *ArtifactCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArtifactCommand.ProtoReflect.Descriptor instead.
 func (*ArtifactCommand) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ArtifactCommand) GetTenant() string {
@@ -1263,7 +1439,7 @@ type UnpinArtifact struct {
 
 func (x *UnpinArtifact) Reset() {
 	*x = UnpinArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1451,7 @@ func (x *UnpinArtifact) String() string {
 func (*UnpinArtifact) ProtoMessage() {}
 
 func (x *UnpinArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1464,7 @@ func (x *UnpinArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnpinArtifact.ProtoReflect.Descriptor instead.
 func (*UnpinArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UnpinArtifact) GetPinnedUntil() int64 {
@@ -1323,7 +1499,7 @@ type CreateArtifact struct {
 
 func (x *CreateArtifact) Reset() {
 	*x = CreateArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1511,7 @@ func (x *CreateArtifact) String() string {
 func (*CreateArtifact) ProtoMessage() {}
 
 func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1524,7 @@ func (x *CreateArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateArtifact.ProtoReflect.Descriptor instead.
 func (*CreateArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CreateArtifact) GetSizeBytes() int64 {
@@ -1382,7 +1558,7 @@ type CommitArtifact struct {
 
 func (x *CommitArtifact) Reset() {
 	*x = CommitArtifact{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1570,7 @@ func (x *CommitArtifact) String() string {
 func (*CommitArtifact) ProtoMessage() {}
 
 func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1583,7 @@ func (x *CommitArtifact) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitArtifact.ProtoReflect.Descriptor instead.
 func (*CommitArtifact) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitArtifact) GetContent() *Content {
@@ -1440,7 +1616,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1628,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_command_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1641,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetRefusal() Refusal {
@@ -1507,7 +1683,8 @@ var File_ledger_ledgerpb_command_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\x89\t\n" +
+	"\x1dledger/ledgerpb/command.proto\x12\fumbra.ledger\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x1cledger/ledgerpb/report.proto\"\xbe\n" +
+	"\n" +
 	"\aCommand\x12/\n" +
 	"\x05audit\x18\x01 \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12(\n" +
 	"\rread_sequence\x18\x1e \x01(\x04H\x01R\freadSequence\x88\x01\x01\x123\n" +
@@ -1530,7 +1707,10 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\vretire_cell\x18\x0f \x01(\tH\x00R\n" +
 	"retireCell\x12K\n" +
 	"\x0efinish_restore\x18\x10 \x01(\v2\".umbra.ledger.FinishRestoreCommandH\x00R\rfinishRestore\x12/\n" +
-	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuse\x12!\n" +
+	"\x06refuse\x18\x1f \x01(\x0e2\x15.umbra.ledger.RefusalH\x00R\x06refuse\x12E\n" +
+	"\fcancel_tasks\x18P \x01(\v2 .umbra.ledger.CancelTasksCommandH\x00R\vcancelTasks\x124\n" +
+	"\x06update\x18Q \x01(\v2\x1a.umbra.ledger.AmendCommandH\x00R\x06update\x126\n" +
+	"\arequeue\x18R \x01(\v2\x1a.umbra.ledger.AmendCommandH\x00R\arequeue\x12!\n" +
 	"\vcordon_cell\x18Z \x01(\tH\x00R\n" +
 	"cordonCell\x12D\n" +
 	"\vmaintenance\x18[ \x01(\v2 .umbra.ledger.MaintenanceCommandH\x00R\vmaintenanceB\x06\n" +
@@ -1542,7 +1722,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\aTaskKey\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\"\x84\x03\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"\xba\x03\n" +
 	"\rSubmitCommand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1555,9 +1735,19 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x12slot_table_version\x18\x06 \x01(\x04R\x10slotTableVersion\x12\x1b\n" +
 	"\thas_owner\x18\a \x01(\bR\bhasOwner\x12/\n" +
 	"\x14may_have_other_owner\x18\b \x01(\bR\x11mayHaveOtherOwner\x12/\n" +
-	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadlineB\r\n" +
+	"\x13submission_deadline\x182 \x01(\x03R\x12submissionDeadline\x12$\n" +
+	"\vgroup_owner\x18P \x01(\rH\x02R\n" +
+	"groupOwner\x88\x01\x01B\r\n" +
 	"\v_forward_toB\x0e\n" +
-	"\f_overflow_to\"q\n" +
+	"\f_overflow_toB\x0e\n" +
+	"\f_group_owner\"m\n" +
+	"\x12CancelTasksCommand\x12\x17\n" +
+	"\acall_id\x18\x01 \x01(\x06R\x06callId\x12>\n" +
+	"\fcancellation\x18\x02 \x01(\v2\x1a.umbra.ledger.CancellationR\fcancellation\"\x9b\x01\n" +
+	"\fAmendCommand\x12'\n" +
+	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x121\n" +
+	"\achanges\x18\x02 \x01(\v2\x17.umbra.ledger.AmendmentR\achanges\x12/\n" +
+	"\x13submission_deadline\x18\x03 \x01(\x03R\x12submissionDeadline\"q\n" +
 	"\x0eApproveCommand\x12'\n" +
 	"\x03key\x18\x01 \x01(\v2\x15.umbra.ledger.TaskKeyR\x03key\x12\x1a\n" +
 	"\bapproved\x18\x02 \x01(\bR\bapproved\x12\x1a\n" +
@@ -1606,7 +1796,7 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12&\n" +
 	"\x04task\x18\x03 \x01(\v2\x12.umbra.ledger.TaskR\x04task\x12,\n" +
 	"\x06object\x18\x04 \x01(\v2\x14.umbra.ledger.ObjectR\x06object\x12\x1a\n" +
-	"\brepeated\x18\x05 \x01(\bR\brepeated*\xc1\x03\n" +
+	"\brepeated\x18\x05 \x01(\bR\brepeated*\xe1\x03\n" +
 	"\aRefusal\x12\x10\n" +
 	"\fREFUSAL_NONE\x10\x00\x12\x15\n" +
 	"\x11REFUSAL_NOT_FOUND\x10\x01\x12\x1a\n" +
@@ -1625,7 +1815,8 @@ const file_ledger_ledgerpb_command_proto_rawDesc = "" +
 	"\x16REFUSAL_WRONG_PLATFORM\x10\r\x12\x1b\n" +
 	"\x17REFUSAL_UNKNOWN_COMMAND\x10\x0e\x12\x17\n" +
 	"\x13REFUSAL_PIN_EXPIRED\x102\x12\x1b\n" +
-	"\x17REFUSAL_WRONG_PUBLISHER\x103B:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
+	"\x17REFUSAL_WRONG_PUBLISHER\x103\x12\x1e\n" +
+	"\x1aREFUSAL_UNKNOWN_DEPENDENCY\x10PB:Z8github.com/kobalt-orbital/umbra/internal/ledger/ledgerpbb\x06proto3"
 
 var (
 	file_ledger_ledgerpb_command_proto_rawDescOnce sync.Once
@@ -1640,79 +1831,89 @@ func file_ledger_ledgerpb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_ledger_ledgerpb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_ledger_ledgerpb_command_proto_goTypes = []any{
 	(Refusal)(0),                 // 0: umbra.ledger.Refusal
 	(*Command)(nil),              // 1: umbra.ledger.Command
 	(*TaskCall)(nil),             // 2: umbra.ledger.TaskCall
 	(*TaskKey)(nil),              // 3: umbra.ledger.TaskKey
 	(*SubmitCommand)(nil),        // 4: umbra.ledger.SubmitCommand
-	(*ApproveCommand)(nil),       // 5: umbra.ledger.ApproveCommand
-	(*PublishCommand)(nil),       // 6: umbra.ledger.PublishCommand
-	(*Publication)(nil),          // 7: umbra.ledger.Publication
-	(*DrainCommand)(nil),         // 8: umbra.ledger.DrainCommand
-	(*MaintenanceCommand)(nil),   // 9: umbra.ledger.MaintenanceCommand
-	(*FinishRestoreCommand)(nil), // 10: umbra.ledger.FinishRestoreCommand
-	(*SettingsCommand)(nil),      // 11: umbra.ledger.SettingsCommand
-	(*ArtifactCommand)(nil),      // 12: umbra.ledger.ArtifactCommand
-	(*UnpinArtifact)(nil),        // 13: umbra.ledger.UnpinArtifact
-	(*CreateArtifact)(nil),       // 14: umbra.ledger.CreateArtifact
-	(*CommitArtifact)(nil),       // 15: umbra.ledger.CommitArtifact
-	(*Result)(nil),               // 16: umbra.ledger.Result
-	(*AuditRecord)(nil),          // 17: umbra.ledger.AuditRecord
-	(*Policy)(nil),               // 18: umbra.ledger.Policy
-	(*Quota)(nil),                // 19: umbra.ledger.Quota
-	(*Registration)(nil),         // 20: umbra.ledger.Registration
-	(*Report)(nil),               // 21: umbra.ledger.Report
-	(*Spec)(nil),                 // 22: umbra.ledger.Spec
-	(*Telemetry)(nil),            // 23: umbra.ledger.Telemetry
-	(*LimitStep)(nil),            // 24: umbra.ledger.LimitStep
-	(*MaintenanceWindow)(nil),    // 25: umbra.ledger.MaintenanceWindow
-	(*Setting)(nil),              // 26: umbra.ledger.Setting
-	(*Content)(nil),              // 27: umbra.ledger.Content
-	(*Receipt)(nil),              // 28: umbra.ledger.Receipt
-	(*Task)(nil),                 // 29: umbra.ledger.Task
-	(*Object)(nil),               // 30: umbra.ledger.Object
+	(*CancelTasksCommand)(nil),   // 5: umbra.ledger.CancelTasksCommand
+	(*AmendCommand)(nil),         // 6: umbra.ledger.AmendCommand
+	(*ApproveCommand)(nil),       // 7: umbra.ledger.ApproveCommand
+	(*PublishCommand)(nil),       // 8: umbra.ledger.PublishCommand
+	(*Publication)(nil),          // 9: umbra.ledger.Publication
+	(*DrainCommand)(nil),         // 10: umbra.ledger.DrainCommand
+	(*MaintenanceCommand)(nil),   // 11: umbra.ledger.MaintenanceCommand
+	(*FinishRestoreCommand)(nil), // 12: umbra.ledger.FinishRestoreCommand
+	(*SettingsCommand)(nil),      // 13: umbra.ledger.SettingsCommand
+	(*ArtifactCommand)(nil),      // 14: umbra.ledger.ArtifactCommand
+	(*UnpinArtifact)(nil),        // 15: umbra.ledger.UnpinArtifact
+	(*CreateArtifact)(nil),       // 16: umbra.ledger.CreateArtifact
+	(*CommitArtifact)(nil),       // 17: umbra.ledger.CommitArtifact
+	(*Result)(nil),               // 18: umbra.ledger.Result
+	(*AuditRecord)(nil),          // 19: umbra.ledger.AuditRecord
+	(*Policy)(nil),               // 20: umbra.ledger.Policy
+	(*Quota)(nil),                // 21: umbra.ledger.Quota
+	(*Registration)(nil),         // 22: umbra.ledger.Registration
+	(*Report)(nil),               // 23: umbra.ledger.Report
+	(*Spec)(nil),                 // 24: umbra.ledger.Spec
+	(*Cancellation)(nil),         // 25: umbra.ledger.Cancellation
+	(*Amendment)(nil),            // 26: umbra.ledger.Amendment
+	(*Telemetry)(nil),            // 27: umbra.ledger.Telemetry
+	(*LimitStep)(nil),            // 28: umbra.ledger.LimitStep
+	(*MaintenanceWindow)(nil),    // 29: umbra.ledger.MaintenanceWindow
+	(*Setting)(nil),              // 30: umbra.ledger.Setting
+	(*Content)(nil),              // 31: umbra.ledger.Content
+	(*Receipt)(nil),              // 32: umbra.ledger.Receipt
+	(*Task)(nil),                 // 33: umbra.ledger.Task
+	(*Object)(nil),               // 34: umbra.ledger.Object
 }
 var file_ledger_ledgerpb_command_proto_depIdxs = []int32{
-	17, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
+	19, // 0: umbra.ledger.Command.audit:type_name -> umbra.ledger.AuditRecord
 	2,  // 1: umbra.ledger.Command.task_call:type_name -> umbra.ledger.TaskCall
 	4,  // 2: umbra.ledger.Command.submit:type_name -> umbra.ledger.SubmitCommand
 	4,  // 3: umbra.ledger.Command.plan:type_name -> umbra.ledger.SubmitCommand
 	3,  // 4: umbra.ledger.Command.explain:type_name -> umbra.ledger.TaskKey
 	3,  // 5: umbra.ledger.Command.cancel:type_name -> umbra.ledger.TaskKey
-	5,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
-	6,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
-	8,  // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
-	18, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
-	19, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
-	11, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
-	20, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
-	21, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
-	12, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
-	10, // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
+	7,  // 6: umbra.ledger.Command.approve:type_name -> umbra.ledger.ApproveCommand
+	8,  // 7: umbra.ledger.Command.publish:type_name -> umbra.ledger.PublishCommand
+	10, // 8: umbra.ledger.Command.drain:type_name -> umbra.ledger.DrainCommand
+	20, // 9: umbra.ledger.Command.set_policy:type_name -> umbra.ledger.Policy
+	21, // 10: umbra.ledger.Command.set_quota:type_name -> umbra.ledger.Quota
+	13, // 11: umbra.ledger.Command.put_settings:type_name -> umbra.ledger.SettingsCommand
+	22, // 12: umbra.ledger.Command.register:type_name -> umbra.ledger.Registration
+	23, // 13: umbra.ledger.Command.report:type_name -> umbra.ledger.Report
+	14, // 14: umbra.ledger.Command.artifact:type_name -> umbra.ledger.ArtifactCommand
+	12, // 15: umbra.ledger.Command.finish_restore:type_name -> umbra.ledger.FinishRestoreCommand
 	0,  // 16: umbra.ledger.Command.refuse:type_name -> umbra.ledger.Refusal
-	9,  // 17: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
-	22, // 18: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
-	3,  // 19: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
-	7,  // 20: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
-	23, // 21: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
-	24, // 22: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
-	25, // 23: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
-	26, // 24: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
-	14, // 25: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
-	15, // 26: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
-	13, // 27: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
-	27, // 28: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
-	28, // 29: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
-	0,  // 30: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
-	29, // 31: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
-	30, // 32: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	5,  // 17: umbra.ledger.Command.cancel_tasks:type_name -> umbra.ledger.CancelTasksCommand
+	6,  // 18: umbra.ledger.Command.update:type_name -> umbra.ledger.AmendCommand
+	6,  // 19: umbra.ledger.Command.requeue:type_name -> umbra.ledger.AmendCommand
+	11, // 20: umbra.ledger.Command.maintenance:type_name -> umbra.ledger.MaintenanceCommand
+	24, // 21: umbra.ledger.SubmitCommand.spec:type_name -> umbra.ledger.Spec
+	25, // 22: umbra.ledger.CancelTasksCommand.cancellation:type_name -> umbra.ledger.Cancellation
+	3,  // 23: umbra.ledger.AmendCommand.key:type_name -> umbra.ledger.TaskKey
+	26, // 24: umbra.ledger.AmendCommand.changes:type_name -> umbra.ledger.Amendment
+	3,  // 25: umbra.ledger.ApproveCommand.key:type_name -> umbra.ledger.TaskKey
+	9,  // 26: umbra.ledger.PublishCommand.publications:type_name -> umbra.ledger.Publication
+	27, // 27: umbra.ledger.Publication.telemetry:type_name -> umbra.ledger.Telemetry
+	28, // 28: umbra.ledger.Publication.forecast:type_name -> umbra.ledger.LimitStep
+	29, // 29: umbra.ledger.MaintenanceCommand.window:type_name -> umbra.ledger.MaintenanceWindow
+	30, // 30: umbra.ledger.SettingsCommand.settings:type_name -> umbra.ledger.Setting
+	16, // 31: umbra.ledger.ArtifactCommand.create:type_name -> umbra.ledger.CreateArtifact
+	17, // 32: umbra.ledger.ArtifactCommand.commit:type_name -> umbra.ledger.CommitArtifact
+	15, // 33: umbra.ledger.ArtifactCommand.unpin:type_name -> umbra.ledger.UnpinArtifact
+	31, // 34: umbra.ledger.CommitArtifact.content:type_name -> umbra.ledger.Content
+	32, // 35: umbra.ledger.CommitArtifact.receipts:type_name -> umbra.ledger.Receipt
+	0,  // 36: umbra.ledger.Result.refusal:type_name -> umbra.ledger.Refusal
+	33, // 37: umbra.ledger.Result.task:type_name -> umbra.ledger.Task
+	34, // 38: umbra.ledger.Result.object:type_name -> umbra.ledger.Object
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_command_proto_init() }
@@ -1739,11 +1940,14 @@ func file_ledger_ledgerpb_command_proto_init() {
 		(*Command_RetireCell)(nil),
 		(*Command_FinishRestore)(nil),
 		(*Command_Refuse)(nil),
+		(*Command_CancelTasks)(nil),
+		(*Command_Update)(nil),
+		(*Command_Requeue)(nil),
 		(*Command_CordonCell)(nil),
 		(*Command_Maintenance)(nil),
 	}
 	file_ledger_ledgerpb_command_proto_msgTypes[3].OneofWrappers = []any{}
-	file_ledger_ledgerpb_command_proto_msgTypes[11].OneofWrappers = []any{
+	file_ledger_ledgerpb_command_proto_msgTypes[13].OneofWrappers = []any{
 		(*ArtifactCommand_Create)(nil),
 		(*ArtifactCommand_Commit)(nil),
 		(*ArtifactCommand_PinUntil)(nil),
@@ -1756,7 +1960,7 @@ func file_ledger_ledgerpb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_command_proto_rawDesc), len(file_ledger_ledgerpb_command_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

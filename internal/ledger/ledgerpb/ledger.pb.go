@@ -274,7 +274,9 @@ type Transaction struct {
 	// 0.1.0 did not set it, and booked windows without reserving their storage.
 	ChecksOccupancy bool `protobuf:"varint,15,opt,name=checks_occupancy,json=checksOccupancy,proto3" json:"checks_occupancy,omitempty"`
 	// Sets ledger time back, after the servers' clocks were ahead together. No task may hold a reservation.
-	RewindsTime   bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
+	RewindsTime bool `protobuf:"varint,40,opt,name=rewinds_time,json=rewindsTime,proto3" json:"rewinds_time,omitempty"`
+	// The final record, without its spec, of a finished task that tasks returns to the live state.
+	RequeuedTask  *Task `protobuf:"bytes,80,opt,name=requeued_task,json=requeuedTask,proto3" json:"requeued_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +388,13 @@ func (x *Transaction) GetRewindsTime() bool {
 	return false
 }
 
+func (x *Transaction) GetRequeuedTask() *Task {
+	if x != nil {
+		return x.RequeuedTask
+	}
+	return nil
+}
+
 // Spec is a validated request with its defaults filled in.
 type Spec struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -427,6 +436,13 @@ type Spec struct {
 	SealedEnv *Ciphertext `protobuf:"bytes,50,opt,name=sealed_env,json=sealedEnv,proto3" json:"sealed_env,omitempty"`
 	// The request declared no checkpoint mode, and allows process mode. The planner chooses checkpoint_mode when it creates the task.
 	IsModeDefault bool `protobuf:"varint,70,opt,name=is_mode_default,json=isModeDefault,proto3" json:"is_mode_default,omitempty"`
+	// Nil for a task without a group.
+	Pipeline *Pipeline        `protobuf:"bytes,80,opt,name=pipeline,proto3" json:"pipeline,omitempty"`
+	Array    *v1.ArrayElement `protobuf:"bytes,81,opt,name=array,proto3" json:"array,omitempty"`
+	// What was submitted, once an update has replaced any of these fields.
+	Original *Amendment `protobuf:"bytes,82,opt,name=original,proto3" json:"original,omitempty"`
+	// Counts the replacements of a task's spec.
+	Revision      uint32 `protobuf:"varint,83,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +659,269 @@ func (x *Spec) GetIsModeDefault() bool {
 	return false
 }
 
+func (x *Spec) GetPipeline() *Pipeline {
+	if x != nil {
+		return x.Pipeline
+	}
+	return nil
+}
+
+func (x *Spec) GetArray() *v1.ArrayElement {
+	if x != nil {
+		return x.Array
+	}
+	return nil
+}
+
+func (x *Spec) GetOriginal() *Amendment {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+func (x *Spec) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// Pipeline relates a task to the others of its group.
+type Pipeline struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Group     string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	DependsOn []string               `protobuf:"bytes,2,rep,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	// While the task is blocked, the ids of the dependencies that were unfinished at its submission, in ascending order.
+	BlockerIds    []uint64 `protobuf:"varint,3,rep,packed,name=blocker_ids,json=blockerIds,proto3" json:"blocker_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pipeline) Reset() {
+	*x = Pipeline{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pipeline) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pipeline) ProtoMessage() {}
+
+func (x *Pipeline) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pipeline.ProtoReflect.Descriptor instead.
+func (*Pipeline) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Pipeline) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Pipeline) GetDependsOn() []string {
+	if x != nil {
+		return x.DependsOn
+	}
+	return nil
+}
+
+func (x *Pipeline) GetBlockerIds() []uint64 {
+	if x != nil {
+		return x.BlockerIds
+	}
+	return nil
+}
+
+// Amendment has the fields of a spec that a tenant may change.
+type Amendment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Deadline      int64                  `protobuf:"varint,1,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Priority      v1.Priority            `protobuf:"varint,2,opt,name=priority,proto3,enum=umbra.v1.Priority" json:"priority,omitempty"`
+	MaxDuration   int64                  `protobuf:"varint,3,opt,name=max_duration,json=maxDuration,proto3" json:"max_duration,omitempty"`
+	MayOverrun    bool                   `protobuf:"varint,4,opt,name=may_overrun,json=mayOverrun,proto3" json:"may_overrun,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Amendment) Reset() {
+	*x = Amendment{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Amendment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Amendment) ProtoMessage() {}
+
+func (x *Amendment) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Amendment.ProtoReflect.Descriptor instead.
+func (*Amendment) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Amendment) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Amendment) GetPriority() v1.Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return v1.Priority(0)
+}
+
+func (x *Amendment) GetMaxDuration() int64 {
+	if x != nil {
+		return x.MaxDuration
+	}
+	return 0
+}
+
+func (x *Amendment) GetMayOverrun() bool {
+	if x != nil {
+		return x.MayOverrun
+	}
+	return false
+}
+
+// Cancellation is the value of a setting. It cancels the tenant's tasks that match every field that is set.
+type Cancellation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Group  string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// Alternating keys and values, in order of key.
+	Labels          []string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty"`
+	RequestIdPrefix string   `protobuf:"bytes,4,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
+	// It covers the tasks with a lower id.
+	Sequence  uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	StartedAt int64  `protobuf:"varint,6,opt,name=started_at,json=startedAt,proto3" json:"started_at,omitempty"`
+	// 0 while a matching task may be unfinished.
+	FinishedAt     int64  `protobuf:"varint,7,opt,name=finished_at,json=finishedAt,proto3" json:"finished_at,omitempty"`
+	CancelledCount uint64 `protobuf:"varint,8,opt,name=cancelled_count,json=cancelledCount,proto3" json:"cancelled_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Cancellation) Reset() {
+	*x = Cancellation{}
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cancellation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cancellation) ProtoMessage() {}
+
+func (x *Cancellation) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cancellation.ProtoReflect.Descriptor instead.
+func (*Cancellation) Descriptor() ([]byte, []int) {
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Cancellation) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Cancellation) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Cancellation) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Cancellation) GetRequestIdPrefix() string {
+	if x != nil {
+		return x.RequestIdPrefix
+	}
+	return ""
+}
+
+func (x *Cancellation) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Cancellation) GetStartedAt() int64 {
+	if x != nil {
+		return x.StartedAt
+	}
+	return 0
+}
+
+func (x *Cancellation) GetFinishedAt() int64 {
+	if x != nil {
+		return x.FinishedAt
+	}
+	return 0
+}
+
+func (x *Cancellation) GetCancelledCount() uint64 {
+	if x != nil {
+		return x.CancelledCount
+	}
+	return 0
+}
+
 // Ciphertext is tenant data that is encrypted with one of the directory's sealing keys.
 type Ciphertext struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +934,7 @@ type Ciphertext struct {
 
 func (x *Ciphertext) Reset() {
 	*x = Ciphertext{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +946,7 @@ func (x *Ciphertext) String() string {
 func (*Ciphertext) ProtoMessage() {}
 
 func (x *Ciphertext) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[2]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +959,7 @@ func (x *Ciphertext) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ciphertext.ProtoReflect.Descriptor instead.
 func (*Ciphertext) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Ciphertext) GetKeyIndex() uint32 {
@@ -714,7 +993,7 @@ type Input struct {
 
 func (x *Input) Reset() {
 	*x = Input{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +1005,7 @@ func (x *Input) String() string {
 func (*Input) ProtoMessage() {}
 
 func (x *Input) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[3]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +1018,7 @@ func (x *Input) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Input.ProtoReflect.Descriptor instead.
 func (*Input) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Input) GetArtifact() string {
@@ -797,7 +1076,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +1088,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[4]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +1101,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Usage) GetCpuTime() int64 {
@@ -858,7 +1137,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1149,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[5]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1162,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Verdict) GetApproved() bool {
@@ -920,7 +1199,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1211,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[6]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1224,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Segment) GetStart() int64 {
@@ -1023,16 +1302,19 @@ type Task struct {
 	// The last fault that has ended an instance in process mode, or nil.
 	EngineFault *EngineFault `protobuf:"bytes,70,opt,name=engine_fault,json=engineFault,proto3" json:"engine_fault,omitempty"`
 	// Nil if the job has never had a recovery point, nor an interval for one.
-	Recovery      *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	Usage         *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
-	Verdict       *Verdict  `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Recovery *Recovery `protobuf:"bytes,60,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	Usage    *Usage    `protobuf:"bytes,90,opt,name=usage,proto3" json:"usage,omitempty"`
+	Verdict  *Verdict  `protobuf:"bytes,91,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// When the task should finish so that its consumers can meet their deadlines, or 0. It orders work, and rejects nothing.
+	NeededBy      int64  `protobuf:"varint,80,opt,name=needed_by,json=neededBy,proto3" json:"needed_by,omitempty"`
+	RequeueCount  uint32 `protobuf:"varint,81,opt,name=requeue_count,json=requeueCount,proto3" json:"requeue_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1326,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[7]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1339,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Task) GetId() uint64 {
@@ -1291,6 +1573,20 @@ func (x *Task) GetVerdict() *Verdict {
 	return nil
 }
 
+func (x *Task) GetNeededBy() int64 {
+	if x != nil {
+		return x.NeededBy
+	}
+	return 0
+}
+
+func (x *Task) GetRequeueCount() uint32 {
+	if x != nil {
+		return x.RequeueCount
+	}
+	return 0
+}
+
 // Recovery holds a job's recovery points: verified versions with too few copies to be acknowledged.
 // They save work and commit nothing. A new instance resumes from the last one.
 type Recovery struct {
@@ -1317,7 +1613,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1625,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[8]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1638,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Recovery) GetLocalInterval() int64 {
@@ -1408,7 +1704,7 @@ type EngineFault struct {
 
 func (x *EngineFault) Reset() {
 	*x = EngineFault{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1716,7 @@ func (x *EngineFault) String() string {
 func (*EngineFault) ProtoMessage() {}
 
 func (x *EngineFault) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[9]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1729,7 @@ func (x *EngineFault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EngineFault.ProtoReflect.Descriptor instead.
 func (*EngineFault) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EngineFault) GetReason() string {
@@ -1472,7 +1768,7 @@ type Image struct {
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1780,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[10]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1793,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Image) GetEngineId() uint64 {
@@ -1539,7 +1835,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1847,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[11]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1860,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Engine) GetId() uint64 {
@@ -1617,7 +1913,7 @@ type Restart struct {
 
 func (x *Restart) Reset() {
 	*x = Restart{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1925,7 @@ func (x *Restart) String() string {
 func (*Restart) ProtoMessage() {}
 
 func (x *Restart) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[12]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1938,7 @@ func (x *Restart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restart.ProtoReflect.Descriptor instead.
 func (*Restart) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restart) GetCount() uint32 {
@@ -1692,13 +1988,15 @@ type Decision struct {
 	Cell              string                 `protobuf:"bytes,14,opt,name=cell,proto3" json:"cell,omitempty"`
 	// With REASON_CODE_CELL_UNREACHABLE, the cell's platform if all of its cells are silent.
 	SilentPlatform string `protobuf:"bytes,15,opt,name=silent_platform,json=silentPlatform,proto3" json:"silent_platform,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The request ID of the dependency that the reason concerns.
+	Dependency    string `protobuf:"bytes,80,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +2008,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[13]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +2021,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{13}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Decision) GetVersion() uint64 {
@@ -1831,6 +2129,13 @@ func (x *Decision) GetSilentPlatform() string {
 	return ""
 }
 
+func (x *Decision) GetDependency() string {
+	if x != nil {
+		return x.Dependency
+	}
+	return ""
+}
+
 // DecisionChange is one difference between the request and the grant.
 type DecisionChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1843,7 +2148,7 @@ type DecisionChange struct {
 
 func (x *DecisionChange) Reset() {
 	*x = DecisionChange{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2160,7 @@ func (x *DecisionChange) String() string {
 func (*DecisionChange) ProtoMessage() {}
 
 func (x *DecisionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[14]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2173,7 @@ func (x *DecisionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionChange.ProtoReflect.Descriptor instead.
 func (*DecisionChange) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{14}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DecisionChange) GetKind() v1.ChangeKind {
@@ -1912,7 +2217,7 @@ type Content struct {
 
 func (x *Content) Reset() {
 	*x = Content{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2229,7 @@ func (x *Content) String() string {
 func (*Content) ProtoMessage() {}
 
 func (x *Content) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[15]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2242,7 @@ func (x *Content) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Content.ProtoReflect.Descriptor instead.
 func (*Content) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{15}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Content) GetEpoch() uint64 {
@@ -2014,7 +2319,7 @@ type Checkpoint struct {
 
 func (x *Checkpoint) Reset() {
 	*x = Checkpoint{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2026,7 +2331,7 @@ func (x *Checkpoint) String() string {
 func (*Checkpoint) ProtoMessage() {}
 
 func (x *Checkpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[16]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2039,7 +2344,7 @@ func (x *Checkpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checkpoint.ProtoReflect.Descriptor instead.
 func (*Checkpoint) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{16}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checkpoint) GetContent() *Content {
@@ -2137,7 +2442,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2454,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[17]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2162,7 +2467,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{17}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetAttempt() uint64 {
@@ -2267,7 +2572,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2584,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[18]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2597,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{18}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Object) GetId() uint64 {
@@ -2414,7 +2719,7 @@ type UnsavedLogs struct {
 
 func (x *UnsavedLogs) Reset() {
 	*x = UnsavedLogs{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2731,7 @@ func (x *UnsavedLogs) String() string {
 func (*UnsavedLogs) ProtoMessage() {}
 
 func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[19]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2744,7 @@ func (x *UnsavedLogs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsavedLogs.ProtoReflect.Descriptor instead.
 func (*UnsavedLogs) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{19}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnsavedLogs) GetEpoch() uint64 {
@@ -2490,7 +2795,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2807,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[20]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2820,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{20}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replica) GetCell() string {
@@ -2619,7 +2924,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2936,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[21]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2949,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{21}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cell) GetName() string {
@@ -2779,7 +3084,7 @@ type Quarantine struct {
 
 func (x *Quarantine) Reset() {
 	*x = Quarantine{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3096,7 @@ func (x *Quarantine) String() string {
 func (*Quarantine) ProtoMessage() {}
 
 func (x *Quarantine) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[22]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3109,7 @@ func (x *Quarantine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quarantine.ProtoReflect.Descriptor instead.
 func (*Quarantine) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{22}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Quarantine) GetReason() string {
@@ -2839,7 +3144,7 @@ type DuplicateAgent struct {
 
 func (x *DuplicateAgent) Reset() {
 	*x = DuplicateAgent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2851,7 +3156,7 @@ func (x *DuplicateAgent) String() string {
 func (*DuplicateAgent) ProtoMessage() {}
 
 func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[23]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2864,7 +3169,7 @@ func (x *DuplicateAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DuplicateAgent.ProtoReflect.Descriptor instead.
 func (*DuplicateAgent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{23}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *DuplicateAgent) GetAgent() *Agent {
@@ -2892,7 +3197,7 @@ type MaintenanceWindow struct {
 
 func (x *MaintenanceWindow) Reset() {
 	*x = MaintenanceWindow{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2904,7 +3209,7 @@ func (x *MaintenanceWindow) String() string {
 func (*MaintenanceWindow) ProtoMessage() {}
 
 func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[24]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2917,7 +3222,7 @@ func (x *MaintenanceWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceWindow.ProtoReflect.Descriptor instead.
 func (*MaintenanceWindow) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{24}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MaintenanceWindow) GetStart() int64 {
@@ -2962,7 +3267,7 @@ type Agent struct {
 
 func (x *Agent) Reset() {
 	*x = Agent{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2974,7 +3279,7 @@ func (x *Agent) String() string {
 func (*Agent) ProtoMessage() {}
 
 func (x *Agent) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[25]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2987,7 +3292,7 @@ func (x *Agent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Agent.ProtoReflect.Descriptor instead.
 func (*Agent) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{25}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Agent) GetAddress() string {
@@ -3097,7 +3402,7 @@ type Telemetry struct {
 
 func (x *Telemetry) Reset() {
 	*x = Telemetry{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3414,7 @@ func (x *Telemetry) String() string {
 func (*Telemetry) ProtoMessage() {}
 
 func (x *Telemetry) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[26]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3427,7 @@ func (x *Telemetry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Telemetry.ProtoReflect.Descriptor instead.
 func (*Telemetry) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{26}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Telemetry) GetPublisherIncarnation() uint64 {
@@ -3256,7 +3561,7 @@ type LimitStep struct {
 
 func (x *LimitStep) Reset() {
 	*x = LimitStep{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3573,7 @@ func (x *LimitStep) String() string {
 func (*LimitStep) ProtoMessage() {}
 
 func (x *LimitStep) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[27]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3586,7 @@ func (x *LimitStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitStep.ProtoReflect.Descriptor instead.
 func (*LimitStep) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{27}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LimitStep) GetStart() int64 {
@@ -3337,7 +3642,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3654,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[28]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3667,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{28}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Policy) GetApprovalThreshold() int64 {
@@ -3475,7 +3780,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3487,7 +3792,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[29]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3500,7 +3805,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{29}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Quota) GetTenant() string {
@@ -3573,7 +3878,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3890,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[30]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3903,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{30}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Setting) GetKey() string {
@@ -3636,7 +3941,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3648,7 +3953,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[31]
+	mi := &file_ledger_ledgerpb_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3661,7 +3966,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{31}
+	return file_ledger_ledgerpb_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditRecord) GetActor() string {
@@ -3696,7 +4001,7 @@ var File_ledger_ledgerpb_ledger_proto protoreflect.FileDescriptor
 
 const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\xce\x03\n" +
+	"\x1cledger/ledgerpb/ledger.proto\x12\fumbra.ledger\x1a\x13umbra/v1/task.proto\"\x87\x04\n" +
 	"\vTransaction\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12(\n" +
@@ -3708,7 +4013,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x06policy\x18\b \x01(\v2\x14.umbra.ledger.PolicyR\x06policy\x12/\n" +
 	"\x05audit\x18\t \x01(\v2\x19.umbra.ledger.AuditRecordR\x05audit\x12)\n" +
 	"\x10checks_occupancy\x18\x0f \x01(\bR\x0fchecksOccupancy\x12!\n" +
-	"\frewinds_time\x18( \x01(\bR\vrewindsTime\"\x9f\b\n" +
+	"\frewinds_time\x18( \x01(\bR\vrewindsTime\x127\n" +
+	"\rrequeued_task\x18P \x01(\v2\x12.umbra.ledger.TaskR\frequeuedTask\"\xd2\t\n" +
 	"\x04Spec\x12\x14\n" +
 	"\x05power\x18\x01 \x01(\x03R\x05power\x12\x1b\n" +
 	"\tmin_power\x18\x02 \x01(\x03R\bminPower\x12\x12\n" +
@@ -3740,10 +4046,37 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"mayOverrun\x127\n" +
 	"\n" +
 	"sealed_env\x182 \x01(\v2\x18.umbra.ledger.CiphertextR\tsealedEnv\x12&\n" +
-	"\x0fis_mode_default\x18F \x01(\bR\risModeDefault\x1a9\n" +
+	"\x0fis_mode_default\x18F \x01(\bR\risModeDefault\x122\n" +
+	"\bpipeline\x18P \x01(\v2\x16.umbra.ledger.PipelineR\bpipeline\x12,\n" +
+	"\x05array\x18Q \x01(\v2\x16.umbra.v1.ArrayElementR\x05array\x123\n" +
+	"\boriginal\x18R \x01(\v2\x17.umbra.ledger.AmendmentR\boriginal\x12\x1a\n" +
+	"\brevision\x18S \x01(\rR\brevision\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\bPipeline\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x1d\n" +
+	"\n" +
+	"depends_on\x18\x02 \x03(\tR\tdependsOn\x12\x1f\n" +
+	"\vblocker_ids\x18\x03 \x03(\x04R\n" +
+	"blockerIds\"\x9b\x01\n" +
+	"\tAmendment\x12\x1a\n" +
+	"\bdeadline\x18\x01 \x01(\x03R\bdeadline\x12.\n" +
+	"\bpriority\x18\x02 \x01(\x0e2\x12.umbra.v1.PriorityR\bpriority\x12!\n" +
+	"\fmax_duration\x18\x03 \x01(\x03R\vmaxDuration\x12\x1f\n" +
+	"\vmay_overrun\x18\x04 \x01(\bR\n" +
+	"mayOverrun\"\x85\x02\n" +
+	"\fCancellation\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12\x16\n" +
+	"\x06labels\x18\x03 \x03(\tR\x06labels\x12*\n" +
+	"\x11request_id_prefix\x18\x04 \x01(\tR\x0frequestIdPrefix\x12\x1a\n" +
+	"\bsequence\x18\x05 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"started_at\x18\x06 \x01(\x03R\tstartedAt\x12\x1f\n" +
+	"\vfinished_at\x18\a \x01(\x03R\n" +
+	"finishedAt\x12'\n" +
+	"\x0fcancelled_count\x18\b \x01(\x04R\x0ecancelledCount\"=\n" +
 	"\n" +
 	"Ciphertext\x12\x1b\n" +
 	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x12\n" +
@@ -3770,7 +4103,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x03R\x03end\x12\x14\n" +
 	"\x05power\x18\x03 \x01(\x03R\x05power\x12\x12\n" +
-	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xec\t\n" +
+	"\x04heat\x18\x04 \x01(\x03R\x04heat\"\xae\n" +
+	"\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1d\n" +
@@ -3813,7 +4147,9 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\fengine_fault\x18F \x01(\v2\x19.umbra.ledger.EngineFaultR\vengineFault\x122\n" +
 	"\brecovery\x18< \x01(\v2\x16.umbra.ledger.RecoveryR\brecovery\x12)\n" +
 	"\x05usage\x18Z \x01(\v2\x13.umbra.ledger.UsageR\x05usage\x12/\n" +
-	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdictB\f\n" +
+	"\averdict\x18[ \x01(\v2\x15.umbra.ledger.VerdictR\averdict\x12\x1b\n" +
+	"\tneeded_by\x18P \x01(\x03R\bneededBy\x12#\n" +
+	"\rrequeue_count\x18Q \x01(\rR\frequeueCountB\f\n" +
 	"\n" +
 	"_exit_code\"\xc3\x02\n" +
 	"\bRecovery\x12%\n" +
@@ -3846,7 +4182,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"not_before\x18\x02 \x01(\x03R\tnotBefore\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
-	"avoidUntil\"\xc2\x04\n" +
+	"avoidUntil\"\xe2\x04\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -3865,7 +4201,10 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fsuggested_power\x18\f \x01(\x03R\x0esuggestedPower\x12-\n" +
 	"\x12suggested_deadline\x18\r \x01(\x03R\x11suggestedDeadline\x12\x12\n" +
 	"\x04cell\x18\x0e \x01(\tR\x04cell\x12'\n" +
-	"\x0fsilent_platform\x18\x0f \x01(\tR\x0esilentPlatform\"r\n" +
+	"\x0fsilent_platform\x18\x0f \x01(\tR\x0esilentPlatform\x12\x1e\n" +
+	"\n" +
+	"dependency\x18P \x01(\tR\n" +
+	"dependency\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +
@@ -4090,7 +4429,7 @@ func file_ledger_ledgerpb_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_ledger_ledgerpb_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_ledger_ledgerpb_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(InputForm)(0),            // 0: umbra.ledger.InputForm
 	(Status)(0),               // 1: umbra.ledger.Status
@@ -4098,106 +4437,115 @@ var file_ledger_ledgerpb_ledger_proto_goTypes = []any{
 	(Liveness)(0),             // 3: umbra.ledger.Liveness
 	(*Transaction)(nil),       // 4: umbra.ledger.Transaction
 	(*Spec)(nil),              // 5: umbra.ledger.Spec
-	(*Ciphertext)(nil),        // 6: umbra.ledger.Ciphertext
-	(*Input)(nil),             // 7: umbra.ledger.Input
-	(*Usage)(nil),             // 8: umbra.ledger.Usage
-	(*Verdict)(nil),           // 9: umbra.ledger.Verdict
-	(*Segment)(nil),           // 10: umbra.ledger.Segment
-	(*Task)(nil),              // 11: umbra.ledger.Task
-	(*Recovery)(nil),          // 12: umbra.ledger.Recovery
-	(*EngineFault)(nil),       // 13: umbra.ledger.EngineFault
-	(*Image)(nil),             // 14: umbra.ledger.Image
-	(*Engine)(nil),            // 15: umbra.ledger.Engine
-	(*Restart)(nil),           // 16: umbra.ledger.Restart
-	(*Decision)(nil),          // 17: umbra.ledger.Decision
-	(*DecisionChange)(nil),    // 18: umbra.ledger.DecisionChange
-	(*Content)(nil),           // 19: umbra.ledger.Content
-	(*Checkpoint)(nil),        // 20: umbra.ledger.Checkpoint
-	(*Move)(nil),              // 21: umbra.ledger.Move
-	(*Object)(nil),            // 22: umbra.ledger.Object
-	(*UnsavedLogs)(nil),       // 23: umbra.ledger.UnsavedLogs
-	(*Replica)(nil),           // 24: umbra.ledger.Replica
-	(*Cell)(nil),              // 25: umbra.ledger.Cell
-	(*Quarantine)(nil),        // 26: umbra.ledger.Quarantine
-	(*DuplicateAgent)(nil),    // 27: umbra.ledger.DuplicateAgent
-	(*MaintenanceWindow)(nil), // 28: umbra.ledger.MaintenanceWindow
-	(*Agent)(nil),             // 29: umbra.ledger.Agent
-	(*Telemetry)(nil),         // 30: umbra.ledger.Telemetry
-	(*LimitStep)(nil),         // 31: umbra.ledger.LimitStep
-	(*Policy)(nil),            // 32: umbra.ledger.Policy
-	(*Quota)(nil),             // 33: umbra.ledger.Quota
-	(*Setting)(nil),           // 34: umbra.ledger.Setting
-	(*AuditRecord)(nil),       // 35: umbra.ledger.AuditRecord
-	nil,                       // 36: umbra.ledger.Spec.LabelsEntry
-	(v1.Priority)(0),          // 37: umbra.v1.Priority
-	(*v1.ExecJob)(nil),        // 38: umbra.v1.ExecJob
-	(v1.CheckpointMode)(0),    // 39: umbra.v1.CheckpointMode
-	(v1.Outcome)(0),           // 40: umbra.v1.Outcome
-	(v1.ReasonCode)(0),        // 41: umbra.v1.ReasonCode
-	(v1.Resource)(0),          // 42: umbra.v1.Resource
-	(v1.ChangeKind)(0),        // 43: umbra.v1.ChangeKind
-	(*v1.Output)(nil),         // 44: umbra.v1.Output
+	(*Pipeline)(nil),          // 6: umbra.ledger.Pipeline
+	(*Amendment)(nil),         // 7: umbra.ledger.Amendment
+	(*Cancellation)(nil),      // 8: umbra.ledger.Cancellation
+	(*Ciphertext)(nil),        // 9: umbra.ledger.Ciphertext
+	(*Input)(nil),             // 10: umbra.ledger.Input
+	(*Usage)(nil),             // 11: umbra.ledger.Usage
+	(*Verdict)(nil),           // 12: umbra.ledger.Verdict
+	(*Segment)(nil),           // 13: umbra.ledger.Segment
+	(*Task)(nil),              // 14: umbra.ledger.Task
+	(*Recovery)(nil),          // 15: umbra.ledger.Recovery
+	(*EngineFault)(nil),       // 16: umbra.ledger.EngineFault
+	(*Image)(nil),             // 17: umbra.ledger.Image
+	(*Engine)(nil),            // 18: umbra.ledger.Engine
+	(*Restart)(nil),           // 19: umbra.ledger.Restart
+	(*Decision)(nil),          // 20: umbra.ledger.Decision
+	(*DecisionChange)(nil),    // 21: umbra.ledger.DecisionChange
+	(*Content)(nil),           // 22: umbra.ledger.Content
+	(*Checkpoint)(nil),        // 23: umbra.ledger.Checkpoint
+	(*Move)(nil),              // 24: umbra.ledger.Move
+	(*Object)(nil),            // 25: umbra.ledger.Object
+	(*UnsavedLogs)(nil),       // 26: umbra.ledger.UnsavedLogs
+	(*Replica)(nil),           // 27: umbra.ledger.Replica
+	(*Cell)(nil),              // 28: umbra.ledger.Cell
+	(*Quarantine)(nil),        // 29: umbra.ledger.Quarantine
+	(*DuplicateAgent)(nil),    // 30: umbra.ledger.DuplicateAgent
+	(*MaintenanceWindow)(nil), // 31: umbra.ledger.MaintenanceWindow
+	(*Agent)(nil),             // 32: umbra.ledger.Agent
+	(*Telemetry)(nil),         // 33: umbra.ledger.Telemetry
+	(*LimitStep)(nil),         // 34: umbra.ledger.LimitStep
+	(*Policy)(nil),            // 35: umbra.ledger.Policy
+	(*Quota)(nil),             // 36: umbra.ledger.Quota
+	(*Setting)(nil),           // 37: umbra.ledger.Setting
+	(*AuditRecord)(nil),       // 38: umbra.ledger.AuditRecord
+	nil,                       // 39: umbra.ledger.Spec.LabelsEntry
+	(v1.Priority)(0),          // 40: umbra.v1.Priority
+	(*v1.ExecJob)(nil),        // 41: umbra.v1.ExecJob
+	(v1.CheckpointMode)(0),    // 42: umbra.v1.CheckpointMode
+	(*v1.ArrayElement)(nil),   // 43: umbra.v1.ArrayElement
+	(v1.Outcome)(0),           // 44: umbra.v1.Outcome
+	(v1.ReasonCode)(0),        // 45: umbra.v1.ReasonCode
+	(v1.Resource)(0),          // 46: umbra.v1.Resource
+	(v1.ChangeKind)(0),        // 47: umbra.v1.ChangeKind
+	(*v1.Output)(nil),         // 48: umbra.v1.Output
 }
 var file_ledger_ledgerpb_ledger_proto_depIdxs = []int32{
-	11, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
-	25, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
-	22, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
-	33, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
-	34, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
-	32, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
-	35, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
-	37, // 7: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
-	36, // 8: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
-	7,  // 9: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
-	38, // 10: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
-	39, // 11: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
-	6,  // 12: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
-	0,  // 13: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
-	5,  // 14: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
-	1,  // 15: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
-	17, // 16: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
-	10, // 17: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
-	20, // 18: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
-	21, // 19: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
-	16, // 20: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
-	13, // 21: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
-	12, // 22: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
-	8,  // 23: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
-	9,  // 24: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
-	20, // 25: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
-	19, // 26: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
-	40, // 27: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
-	41, // 28: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
-	42, // 29: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
-	18, // 30: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
-	43, // 31: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
-	14, // 32: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
-	19, // 33: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
-	44, // 34: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
-	10, // 35: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
-	41, // 36: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
-	19, // 37: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
-	24, // 38: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
-	23, // 39: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
-	19, // 40: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
-	19, // 41: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
-	29, // 42: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
-	3,  // 43: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
-	30, // 44: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
-	31, // 45: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
-	2,  // 46: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
-	26, // 47: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
-	27, // 48: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
-	28, // 49: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
-	29, // 50: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
-	15, // 51: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
-	33, // 52: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
-	33, // 53: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	14, // 0: umbra.ledger.Transaction.tasks:type_name -> umbra.ledger.Task
+	28, // 1: umbra.ledger.Transaction.cells:type_name -> umbra.ledger.Cell
+	25, // 2: umbra.ledger.Transaction.objects:type_name -> umbra.ledger.Object
+	36, // 3: umbra.ledger.Transaction.quotas:type_name -> umbra.ledger.Quota
+	37, // 4: umbra.ledger.Transaction.settings:type_name -> umbra.ledger.Setting
+	35, // 5: umbra.ledger.Transaction.policy:type_name -> umbra.ledger.Policy
+	38, // 6: umbra.ledger.Transaction.audit:type_name -> umbra.ledger.AuditRecord
+	14, // 7: umbra.ledger.Transaction.requeued_task:type_name -> umbra.ledger.Task
+	40, // 8: umbra.ledger.Spec.priority:type_name -> umbra.v1.Priority
+	39, // 9: umbra.ledger.Spec.labels:type_name -> umbra.ledger.Spec.LabelsEntry
+	10, // 10: umbra.ledger.Spec.inputs:type_name -> umbra.ledger.Input
+	41, // 11: umbra.ledger.Spec.exec:type_name -> umbra.v1.ExecJob
+	42, // 12: umbra.ledger.Spec.checkpoint_mode:type_name -> umbra.v1.CheckpointMode
+	9,  // 13: umbra.ledger.Spec.sealed_env:type_name -> umbra.ledger.Ciphertext
+	6,  // 14: umbra.ledger.Spec.pipeline:type_name -> umbra.ledger.Pipeline
+	43, // 15: umbra.ledger.Spec.array:type_name -> umbra.v1.ArrayElement
+	7,  // 16: umbra.ledger.Spec.original:type_name -> umbra.ledger.Amendment
+	40, // 17: umbra.ledger.Amendment.priority:type_name -> umbra.v1.Priority
+	0,  // 18: umbra.ledger.Input.form:type_name -> umbra.ledger.InputForm
+	5,  // 19: umbra.ledger.Task.spec:type_name -> umbra.ledger.Spec
+	1,  // 20: umbra.ledger.Task.status:type_name -> umbra.ledger.Status
+	20, // 21: umbra.ledger.Task.decision:type_name -> umbra.ledger.Decision
+	13, // 22: umbra.ledger.Task.reservation:type_name -> umbra.ledger.Segment
+	23, // 23: umbra.ledger.Task.checkpoint:type_name -> umbra.ledger.Checkpoint
+	24, // 24: umbra.ledger.Task.move:type_name -> umbra.ledger.Move
+	19, // 25: umbra.ledger.Task.restart:type_name -> umbra.ledger.Restart
+	16, // 26: umbra.ledger.Task.engine_fault:type_name -> umbra.ledger.EngineFault
+	15, // 27: umbra.ledger.Task.recovery:type_name -> umbra.ledger.Recovery
+	11, // 28: umbra.ledger.Task.usage:type_name -> umbra.ledger.Usage
+	12, // 29: umbra.ledger.Task.verdict:type_name -> umbra.ledger.Verdict
+	23, // 30: umbra.ledger.Recovery.points:type_name -> umbra.ledger.Checkpoint
+	22, // 31: umbra.ledger.Recovery.last_version:type_name -> umbra.ledger.Content
+	44, // 32: umbra.ledger.Decision.outcome:type_name -> umbra.v1.Outcome
+	45, // 33: umbra.ledger.Decision.reason:type_name -> umbra.v1.ReasonCode
+	46, // 34: umbra.ledger.Decision.resource:type_name -> umbra.v1.Resource
+	21, // 35: umbra.ledger.Decision.changes:type_name -> umbra.ledger.DecisionChange
+	47, // 36: umbra.ledger.DecisionChange.kind:type_name -> umbra.v1.ChangeKind
+	17, // 37: umbra.ledger.Content.image:type_name -> umbra.ledger.Image
+	22, // 38: umbra.ledger.Checkpoint.content:type_name -> umbra.ledger.Content
+	48, // 39: umbra.ledger.Checkpoint.new_outputs:type_name -> umbra.v1.Output
+	13, // 40: umbra.ledger.Move.reservation:type_name -> umbra.ledger.Segment
+	45, // 41: umbra.ledger.Move.reason:type_name -> umbra.v1.ReasonCode
+	22, // 42: umbra.ledger.Object.content:type_name -> umbra.ledger.Content
+	27, // 43: umbra.ledger.Object.replicas:type_name -> umbra.ledger.Replica
+	26, // 44: umbra.ledger.Object.unsaved_logs:type_name -> umbra.ledger.UnsavedLogs
+	22, // 45: umbra.ledger.Replica.point:type_name -> umbra.ledger.Content
+	22, // 46: umbra.ledger.Replica.fetching_point:type_name -> umbra.ledger.Content
+	32, // 47: umbra.ledger.Cell.agent:type_name -> umbra.ledger.Agent
+	3,  // 48: umbra.ledger.Cell.liveness:type_name -> umbra.ledger.Liveness
+	33, // 49: umbra.ledger.Cell.telemetry:type_name -> umbra.ledger.Telemetry
+	34, // 50: umbra.ledger.Cell.limits:type_name -> umbra.ledger.LimitStep
+	2,  // 51: umbra.ledger.Cell.reconciliation:type_name -> umbra.ledger.Reconciliation
+	29, // 52: umbra.ledger.Cell.quarantine:type_name -> umbra.ledger.Quarantine
+	30, // 53: umbra.ledger.Cell.duplicate_agent:type_name -> umbra.ledger.DuplicateAgent
+	31, // 54: umbra.ledger.Cell.maintenance_windows:type_name -> umbra.ledger.MaintenanceWindow
+	32, // 55: umbra.ledger.DuplicateAgent.agent:type_name -> umbra.ledger.Agent
+	18, // 56: umbra.ledger.Agent.engine:type_name -> umbra.ledger.Engine
+	36, // 57: umbra.ledger.Policy.default_quota:type_name -> umbra.ledger.Quota
+	36, // 58: umbra.ledger.Quota.total:type_name -> umbra.ledger.Quota
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_ledger_ledgerpb_ledger_proto_init() }
@@ -4205,14 +4553,14 @@ func file_ledger_ledgerpb_ledger_proto_init() {
 	if File_ledger_ledgerpb_ledger_proto != nil {
 		return
 	}
-	file_ledger_ledgerpb_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_ledger_ledgerpb_ledger_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_ledgerpb_ledger_proto_rawDesc), len(file_ledger_ledgerpb_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

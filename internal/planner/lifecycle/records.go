@@ -46,6 +46,8 @@ func CopyTaskTo(next, task *ledgerpb.Task) *ledgerpb.Task {
 	next.StorageCells = task.StorageCells
 	next.EngineFault = task.EngineFault
 	next.Recovery = task.Recovery
+	next.NeededBy = task.NeededBy
+	next.RequeueCount = task.RequeueCount
 	return next
 }
 

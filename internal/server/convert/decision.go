@@ -34,6 +34,11 @@ var reasonMessages = map[umbrav1.ReasonCode]string{
 	umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED:       "an operator has paused admission",
 	umbrav1.ReasonCode_REASON_CODE_LEDGER_RESTORED:        "the ledger was restored, and the job resumes from the last checkpoint that it records",
 	umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE:       "the job may still be running, and resumes elsewhere once its cell is declared lost or waiting would cost its deadline",
+
+	umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES: "a task that it depends on has not finished",
+	umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:        "a task that it depends on did not succeed",
+	umbrav1.ReasonCode_REASON_CODE_TASK_UPDATED:             "the task's deadline, priority or time limit was changed",
+	umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED:            "the task was requeued, and resumes from its last checkpoint",
 }
 
 // decisionBlock allocates the usual messages of a decision at once.
@@ -54,11 +59,12 @@ func (b *decisionBlock) convertDecision(decision *ledgerpb.Decision) *umbrav1.De
 		return nil
 	}
 	b.reason = umbrav1.Reason{
-		Code:      decision.Reason,
-		Message:   describeReason(decision),
-		Resource:  decision.Resource,
-		Requested: convertQuantity(decision.Resource, decision.Requested),
-		Available: convertQuantity(decision.Resource, decision.Available),
+		Code:       decision.Reason,
+		Message:    describeReason(decision),
+		Resource:   decision.Resource,
+		Dependency: decision.Dependency,
+		Requested:  convertQuantity(decision.Resource, decision.Requested),
+		Available:  convertQuantity(decision.Resource, decision.Available),
 	}
 	b.decision = umbrav1.Decision{
 		Version: decision.Version, Outcome: decision.Outcome, DecidedAt: b.convertTime(decision.DecidedAt), Cell: decision.Cell, Reason: &b.reason,
@@ -90,6 +96,12 @@ func describeReason(decision *ledgerpb.Decision) string {
 	}
 	if decision.Reason == umbrav1.ReasonCode_REASON_CODE_CELL_UNREACHABLE {
 		return "cell " + decision.Cell + " is unreachable; " + cause
+	}
+	if decision.Dependency != "" {
+		return cause + ": " + strconv.Quote(decision.Dependency)
+	}
+	if decision.Reason == umbrav1.ReasonCode_REASON_CODE_WAITING_FOR_DEPENDENCIES {
+		return cause
 	}
 	if decision.Resource != umbrav1.Resource_RESOURCE_UNSPECIFIED {
 		cause += " (" + formatQuantity(decision.Resource, decision.Requested) + " requested, " + formatQuantity(decision.Resource, decision.Available) + " available)"

@@ -466,6 +466,7 @@ type TaskFilter struct {
 	RequestIdPrefix    string                 `protobuf:"bytes,7,opt,name=request_id_prefix,json=requestIdPrefix,proto3" json:"request_id_prefix,omitempty"`
 	HasInputs          bool                   `protobuf:"varint,8,opt,name=has_inputs,json=hasInputs,proto3" json:"has_inputs,omitempty"`
 	RequestIdSubstring string                 `protobuf:"bytes,90,opt,name=request_id_substring,json=requestIdSubstring,proto3" json:"request_id_substring,omitempty"`
+	Group              string                 `protobuf:"bytes,80,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -563,6 +564,13 @@ func (x *TaskFilter) GetRequestIdSubstring() string {
 	return ""
 }
 
+func (x *TaskFilter) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 var File_store_storepb_store_proto protoreflect.FileDescriptor
 
 const file_store_storepb_store_proto_rawDesc = "" +
@@ -603,7 +611,7 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"AuditEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x121\n" +
-	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xaf\x03\n" +
+	"\x06record\x18\x03 \x01(\v2\x19.umbra.ledger.AuditRecordR\x06record\"\xc5\x03\n" +
 	"\n" +
 	"TaskFilter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
@@ -616,7 +624,8 @@ const file_store_storepb_store_proto_rawDesc = "" +
 	"\x11request_id_prefix\x18\a \x01(\tR\x0frequestIdPrefix\x12\x1d\n" +
 	"\n" +
 	"has_inputs\x18\b \x01(\bR\thasInputs\x120\n" +
-	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x1a9\n" +
+	"\x14request_id_substring\x18Z \x01(\tR\x12requestIdSubstring\x12\x14\n" +
+	"\x05group\x18P \x01(\tR\x05group\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B8Z6github.com/kobalt-orbital/umbra/internal/store/storepbb\x06proto3"
