@@ -1195,7 +1195,10 @@ type Window struct {
 	Start *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// True if a reservation backs the window; otherwise it is an estimate.
-	Reserved      bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	Reserved bool `protobuf:"varint,3,opt,name=reserved,proto3" json:"reserved,omitempty"`
+	// True if the task is unlikely to run: the work ahead of it is expected to take all
+	// capacity until its deadline. The window is then the last one that meets the deadline.
+	Unlikely      bool `protobuf:"varint,4,opt,name=unlikely,proto3" json:"unlikely,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1250,13 @@ func (x *Window) GetEnd() *timestamppb.Timestamp {
 func (x *Window) GetReserved() bool {
 	if x != nil {
 		return x.Reserved
+	}
+	return false
+}
+
+func (x *Window) GetUnlikely() bool {
+	if x != nil {
+		return x.Unlikely
 	}
 	return false
 }
@@ -2178,11 +2188,12 @@ const file_umbra_v1_task_proto_rawDesc = "" +
 	"\tavailable\x18\x05 \x01(\x01R\tavailable\x12\x1e\n" +
 	"\n" +
 	"dependency\x18P \x01(\tR\n" +
-	"dependency\"\x84\x01\n" +
+	"dependency\"\xa0\x01\n" +
 	"\x06Window\x120\n" +
 	"\x05start\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05start\x12,\n" +
 	"\x03end\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x1a\n" +
-	"\breserved\x18\x03 \x01(\bR\breserved\"j\n" +
+	"\breserved\x18\x03 \x01(\bR\breserved\x12\x1a\n" +
+	"\bunlikely\x18\x04 \x01(\bR\bunlikely\"j\n" +
 	"\x06Change\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x01R\trequested\x12\x18\n" +

@@ -1989,9 +1989,11 @@ type Decision struct {
 	// With REASON_CODE_CELL_UNREACHABLE, the cell's platform if all of its cells are silent.
 	SilentPlatform string `protobuf:"bytes,15,opt,name=silent_platform,json=silentPlatform,proto3" json:"silent_platform,omitempty"`
 	// The request ID of the dependency that the reason concerns.
-	Dependency    string `protobuf:"bytes,80,opt,name=dependency,proto3" json:"dependency,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Dependency string `protobuf:"bytes,80,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	// The plan of capacity has no start for the waitlisted task before its latest one.
+	WindowUnlikely bool `protobuf:"varint,81,opt,name=window_unlikely,json=windowUnlikely,proto3" json:"window_unlikely,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Decision) Reset() {
@@ -2134,6 +2136,13 @@ func (x *Decision) GetDependency() string {
 		return x.Dependency
 	}
 	return ""
+}
+
+func (x *Decision) GetWindowUnlikely() bool {
+	if x != nil {
+		return x.WindowUnlikely
+	}
+	return false
 }
 
 // DecisionChange is one difference between the request and the grant.
@@ -4182,7 +4191,7 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"not_before\x18\x02 \x01(\x03R\tnotBefore\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\tR\x04cell\x12\x1f\n" +
 	"\vavoid_until\x18\x04 \x01(\x03R\n" +
-	"avoidUntil\"\xe2\x04\n" +
+	"avoidUntil\"\x8b\x05\n" +
 	"\bDecision\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x11.umbra.v1.OutcomeR\aoutcome\x12\x1d\n" +
@@ -4204,7 +4213,8 @@ const file_ledger_ledgerpb_ledger_proto_rawDesc = "" +
 	"\x0fsilent_platform\x18\x0f \x01(\tR\x0esilentPlatform\x12\x1e\n" +
 	"\n" +
 	"dependency\x18P \x01(\tR\n" +
-	"dependency\"r\n" +
+	"dependency\x12'\n" +
+	"\x0fwindow_unlikely\x18Q \x01(\bR\x0ewindowUnlikely\"r\n" +
 	"\x0eDecisionChange\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.umbra.v1.ChangeKindR\x04kind\x12\x1c\n" +
 	"\trequested\x18\x02 \x01(\x03R\trequested\x12\x18\n" +

@@ -1645,6 +1645,18 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WindowUnlikely {
+		i--
+		if m.WindowUnlikely {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
+	}
 	if len(m.Dependency) > 0 {
 		i -= len(m.Dependency)
 		copy(dAtA[i:], m.Dependency)
@@ -4079,6 +4091,9 @@ func (m *Decision) SizeVT() (n int) {
 	l = len(m.Dependency)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WindowUnlikely {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9410,6 +9425,26 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Dependency = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WindowUnlikely", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WindowUnlikely = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -71,7 +71,7 @@ func (b *decisionBlock) convertDecision(decision *ledgerpb.Decision) *umbrav1.De
 	}
 	converted := &b.decision
 	if decision.WindowStart != 0 || decision.WindowEnd != 0 {
-		b.window = umbrav1.Window{Start: b.convertTime(decision.WindowStart), End: b.convertTime(decision.WindowEnd), Reserved: decision.WindowReserved}
+		b.window = umbrav1.Window{Start: b.convertTime(decision.WindowStart), End: b.convertTime(decision.WindowEnd), Reserved: decision.WindowReserved, Unlikely: decision.WindowUnlikely}
 		converted.Window = &b.window
 	}
 	for _, change := range decision.Changes {
@@ -110,6 +110,8 @@ func describeReason(decision *ledgerpb.Decision) string {
 	switch isDeferred := decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED; {
 	case isDeferred && decision.WindowReserved:
 		clauses = append(clauses, "a window is reserved from "+formatTime(decision.WindowStart))
+	case isDeferred && decision.WindowUnlikely:
+		clauses = append(clauses, "the task is waitlisted, and is unlikely to run before its deadline")
 	case isDeferred:
 		clauses = append(clauses, "the task is waitlisted, and its window is an estimate")
 	}
