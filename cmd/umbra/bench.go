@@ -25,9 +25,10 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure decisions a second and their latency",
 		Long: `Starts a cluster of real processes, or uses a running one with --config, and submits
 fresh tasks at each rate in turn. The load is open loop: latency counts from the time at
-which a request was due. Tenants and pinned platforms follow Zipf's law, and the jobs run
-and complete on real agents. A sample of the tasks goes through the promise checker.
-It says which cluster it measures, and ignores UMBRA_CONFIG.
+which a request was due. The jobs are sized to request 1.2 times the fleet's power, so a
+backlog forms, and each rate is shown with its goodput. Tenants and pinned platforms
+follow Zipf's law, and the jobs run and complete on real agents. A sample of the tasks goes
+through the promise checker. It says which cluster it measures, and ignores UMBRA_CONFIG.
 Exits 0 only if no promise was violated.`,
 		Example: "  umbra bench --rate 10000,20000 --duration 20s\n  umbra bench --config cluster.json --protocol unary --rate 400",
 		Args:    cobra.NoArgs,
@@ -35,6 +36,9 @@ Exits 0 only if no promise was violated.`,
 			options.Progress = command.OutOrStdout()
 			if isJSONRequested(command) {
 				options.Progress = command.ErrOrStderr()
+			}
+			if command.Flags().Changed("job-power") {
+				options.OfferedLoad = 0
 			}
 			if options.ProfileDuration > 0 && options.Directory == "" {
 				return newUsageError("--profile requires --output")
@@ -68,7 +72,7 @@ Exits 0 only if no promise was violated.`,
 
 func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags := command.Flags()
-	flags.Float64SliceVar(&options.Rates, "rate", []float64{10000}, "requests a second; several are run in order")
+	flags.Float64SliceVar(&options.Rates, "rate", []float64{20000}, "requests a second; several are run in order")
 	flags.Var(newDurationValue(&options.Duration), "duration", "measured time at each rate")
 	flags.Var(newDurationValue(&options.Warmup), "warmup", "unmeasured time before it")
 	flags.StringVar((*string)(&options.Protocol), "protocol", string(bench.ProtocolStream), "stream, unary or json")
@@ -78,8 +82,11 @@ func addBenchLoadFlags(command *cobra.Command, options *bench.Options) {
 	flags.IntVar(&options.TenantCount, "tenants", options.TenantCount, "number of tenants")
 	flags.StringVar(&options.OwnTenant, "as-tenant", "", "submit everything with a new token of this `tenant`; requires --checked-rate 0")
 	flags.Var(newFractionValue(&options.PinnedShare), "pinned", "share of the tasks that name one platform")
-	flags.Var(newWattsValue(&options.MeanPowerWatts), "job-power", "mean power of a job")
-	flags.Var(newDurationValue(&options.MeanDuration), "job-duration", "mean duration of a job")
+	flags.Float64Var(&options.OfferedLoad, "load", 1.2, "requested power divided by the fleet's budget; 0 for small, equal-priority jobs on an empty fleet")
+	flags.BoolVar(&options.HasEclipse, "eclipse", false, "let an eclipse cross the fleet at each rate")
+	flags.Var(newWattsValue(&options.MeanPowerWatts), "job-power", "mean power of a job; implies --load 0")
+	command.MarkFlagsMutuallyExclusive("load", "job-power")
+	flags.Var(newDurationValue(&options.MeanDuration), "job-duration", "mean duration of a job; --load may lengthen it")
 	flags.Var(newFractionValue(&options.CheckpointShare), "checkpointed", "share of the jobs that commit one checkpoint")
 	flags.IntVar(&options.WaitingCount, "waiting", 0, "first submit this many tasks that start hours later")
 	flags.Float64Var(&options.CheckedRate, "checked-rate", 400, "requests a second that go through the promise checker")

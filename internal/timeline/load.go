@@ -32,9 +32,6 @@ func (r Resource) String() string {
 	return [...]string{"none", "power", "heat", "memory", "storage", "slots"}[r-NoResource]
 }
 
-// IsCompressible reports whether r is power or heat.
-func (r Resource) IsCompressible() bool { return r == Power || r == Heat }
-
 // ToArray returns the amounts of l, indexed by Resource.
 func (l Load) ToArray() [ResourceCount]int64 {
 	return [...]int64{l.Power, l.Heat, l.Memory, l.Storage, l.Slots}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -30,8 +31,12 @@ const waitingDelay = 2 * time.Hour
 type Options struct {
 	// Phase is run once for each of Rates, in order. Its Platforms come from the cluster.
 	load.Phase
-	Rates    []float64
-	Protocol Protocol
+	Rates []float64
+	// OfferedLoad, if nonzero, scales and mixes the jobs of each phase so that they request this multiple of the fleet's power budget.
+	OfferedLoad float64
+	// HasEclipse lets an eclipse cross the fleet in each phase.
+	HasEclipse bool
+	Protocol   Protocol
 	// ConnectionCount is the number of clients, each with its own connections.
 	ConnectionCount int
 	// OwnTenant, if set, submits every request with a token of its own, instead of the operator for many tenants.
@@ -73,6 +78,8 @@ type Report struct {
 // PhaseReport is the result at one rate.
 type PhaseReport struct {
 	*load.Result
+	// Service is nil with a retention, which deletes the sampled tasks.
+	Service *Service `json:"service,omitempty"`
 	// Processes has each local server, the sum of the agents, the simulator and the load generator.
 	Processes []ProcessUsage `json:"processes"`
 }
@@ -80,8 +87,9 @@ type PhaseReport struct {
 // run is the state of one run.
 type run struct {
 	Options
-	cluster  *devcluster.Cluster
-	operator *client.Client
+	cluster     *devcluster.Cluster
+	operator    *client.Client
+	budgetWatts float64
 	// token is that of the submissions.
 	token string
 	// check is nil if nothing is checked.
@@ -112,8 +120,8 @@ func Run(ctx context.Context, options Options) (_ *Report, err error) {
 }
 
 func (o Options) validate() error {
-	if len(o.Rates) == 0 || o.ConnectionCount < 1 || o.WaitingCount < 0 || o.CheckedRate < 0 {
-		return errors.New("a run needs a rate and a connection, and no count may be negative")
+	if len(o.Rates) == 0 || o.ConnectionCount < 1 || o.WaitingCount < 0 || o.CheckedRate < 0 || !(o.OfferedLoad >= 0) {
+		return errors.New("a run needs a rate and a connection, and no count or load may be negative")
 	}
 	if !slices.Contains([]Protocol{ProtocolStream, ProtocolUnary, ProtocolJSON}, o.Protocol) {
 		return fmt.Errorf("protocol is %q, expected stream, unary or json", o.Protocol)
@@ -207,15 +215,17 @@ func (r *run) prepareCluster(ctx context.Context) error {
 	return moveFleet(ctx, r.cluster, r.FleetCPUs)
 }
 
-// readCells returns the cluster's cells, and sets the workload's platforms.
+// readCells returns the cluster's cells, and sets the workload's platforms and the budget.
 func (r *run) readCells(ctx context.Context) ([]*umbrav1.Cell, error) {
 	var cells []*umbrav1.Cell
 	platforms := map[string]bool{}
+	r.budgetWatts = 0
 	for cell, err := range r.operator.ListCells(ctx, "") {
 		if err != nil {
 			return nil, fmt.Errorf("list cells: %w", err)
 		}
 		cells, platforms[cell.Platform] = append(cells, cell), true
+		r.budgetWatts += computeBudgetWatts(cell)
 	}
 	if len(cells) == 0 {
 		return nil, errors.New("the cluster has no cell")
@@ -236,6 +246,9 @@ func (r *run) listPhases() []load.Phase {
 	for index, rate := range r.Rates {
 		phase := r.Phase
 		phase.Rate, phase.Seed = rate, phase.Seed+uint64(index+1)
+		if r.OfferedLoad > 0 {
+			phase.Workload = phase.ScaleToOffer(r.OfferedLoad*r.budgetWatts, rate)
+		}
 		phases = append(phases, phase)
 	}
 	return phases
@@ -244,25 +257,39 @@ func (r *run) listPhases() []load.Phase {
 func (r *run) runPhase(ctx context.Context, phase load.Phase, isLast bool) (*PhaseReport, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	senders, err := r.openSenders(ctx, phase)
+	if r.HasEclipse && phase.StartDelay == 0 {
+		if err := r.scheduleEclipse(ctx, phase); err != nil {
+			return nil, err
+		}
+	}
+	meter := newServiceMeter(r.operator, phase)
+	senders, err := r.openSenders(ctx, phase, meter)
 	if err != nil {
 		return nil, err
 	}
 	usage := measureProcesses(ctx, r.cluster, phase.Warmup, phase.Duration)
-	profiles := make(chan error, 1)
-	go func() {
+	var observers errgroup.Group
+	observers.Go(func() error { return meter.sampleFleet(ctx) })
+	observers.Go(func() error {
 		if !isLast || r.ProfileDuration == 0 || !wait.Sleep(ctx, phase.Warmup+max(0, phase.Duration-r.ProfileDuration)) {
-			profiles <- nil
-			return
+			return nil
 		}
-		profiles <- r.saveProfiles(ctx)
-	}()
+		return r.saveProfiles(ctx)
+	})
 	result, err := load.Run(ctx, phase, senders)
-	return &PhaseReport{Result: result, Processes: <-usage}, errors.Join(err, <-profiles)
+	report := &PhaseReport{Result: result, Processes: <-usage}
+	err = errors.Join(err, observers.Wait())
+	if err == nil && r.Retention == 0 && phase.StartDelay == 0 {
+		report.Service, err = meter.summarize(ctx)
+	}
+	return report, err
 }
 
 func (p *PhaseReport) writeSummary(output io.Writer) {
 	p.WriteSummary(output)
+	if p.Service != nil {
+		p.Service.writeSummary(output)
+	}
 	fmt.Fprint(output, "  cores (MiB):")
 	for _, process := range p.Processes {
 		fmt.Fprintf(output, " %s %.2f (%d)", process.Name, process.Cores, process.ResidentBytes>>20)

@@ -37,3 +37,20 @@ func TestEachProtocolDecidesRunsAndChecksTasks(t *testing.T) {
 		})
 	}
 }
+
+func TestOverloadedFleetReportsGoodputAndBacklog(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.NewShape(1, 2))
+	workload := load.NewWorkload()
+	workload.MeanDuration = 500 * time.Millisecond
+	report, err := Run(t.Context(), Options{
+		Phase: load.Phase{Workload: workload, Warmup: time.Second, Duration: 4 * time.Second}, Rates: []float64{300}, OfferedLoad: 2, HasEclipse: true,
+		Protocol: ProtocolStream, ConnectionCount: 1, ConfigPath: cluster.ConfigPath, Progress: t.Output(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	service := report.Phases[0].Service
+	if service.OfferedLoad < 1.3 || service.Goodput <= 0 || service.Goodput >= service.OfferedLoad || service.Utilization <= 0 || service.Utilization > 1 || service.Backlog == 0 {
+		t.Errorf("service = %+v, expected an overload with a backlog, of which a part ran", service)
+	}
+}

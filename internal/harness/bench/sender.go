@@ -41,10 +41,11 @@ const httpConnectionsPerSender = 128
 type submission struct {
 	*load.Request
 	message *umbrav1.SubmitTaskRequest
+	meter   *serviceMeter
 }
 
 // openSenders returns the phase's senders, which last until ctx ends.
-func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender, error) {
+func (r *run) openSenders(ctx context.Context, phase load.Phase, meter *serviceMeter) ([]load.Sender, error) {
 	checkedShare := r.CheckedRate / phase.Rate
 	var senders []load.Sender
 	for index := range r.ConnectionCount {
@@ -61,7 +62,7 @@ func (r *run) openSenders(ctx context.Context, phase load.Phase) ([]load.Sender,
 			submissions, blocks := make([]submission, len(requests)), make([]requestBlock, len(requests))
 			for index, request := range requests {
 				request.Tenant = cmp.Or(r.OwnTenant, request.Tenant)
-				submissions[index] = submission{request, blocks[index].makeMessage(request)}
+				submissions[index] = submission{request, blocks[index].makeMessage(request), meter}
 				if rand.Float64() < checkedShare {
 					r.check.beginCall(submissions[index])
 				}
@@ -166,6 +167,12 @@ func (b *requestBlock) makeMessage(request *load.Request) *umbrav1.SubmitTaskReq
 		CheckpointInterval: setDuration(&b.checkpointInterval, request.CheckpointInterval), Driver: syntheticDriver,
 	}
 	spec := &b.spec
+	spec.MinPowerWatts = request.MinPowerWatts
+	if request.IsCritical {
+		spec.Priority = umbrav1.Priority_PRIORITY_CRITICAL
+	} else if request.IsBatch {
+		spec.Priority = umbrav1.Priority_PRIORITY_BATCH
+	}
 	if request.Platform != "" {
 		spec.Platforms = []string{request.Platform}
 	}
@@ -188,6 +195,7 @@ func (r *run) makeAnswer(submitted submission, task *umbrav1.Task, err error) lo
 	if err != nil {
 		return load.Answer{Request: submitted.Request, Err: err}
 	}
+	submitted.meter.addAnswer(submitted.Request, task)
 	outcome := umbrav1.Outcome_name[int32(task.Decision.Outcome)]
 	return load.Answer{Request: submitted.Request, Outcome: outcome, IsReserved: task.Decision.Window.GetReserved()}
 }

@@ -69,13 +69,17 @@ func Run(ctx context.Context, phase Phase, senders []Sender) (*Result, error) {
 			for next := start.Add(drawGap()); next.Before(end) && sleepUntil(ctx, next); {
 				now := time.Now()
 				var requests []*Request
-				for ; !next.After(now) && next.Before(end) && len(requests) < MaxBatchRequests; next = next.Add(drawGap()) {
-					requests = append(requests, new(generator.drawRequest(random, next)))
+				for !next.After(now) && next.Before(end) && len(requests) < fullBatchRequests {
+					count := len(requests)
+					requests = generator.appendRequests(requests, random, next)
+					for range requests[count:] {
+						next = next.Add(drawGap())
+					}
 				}
 				if recorder.admitRequests(requests, cmp.Or(phase.MaxOutstanding, DefaultMaxOutstanding)) {
 					send(requests, recorder)
 				}
-				if rate >= pacedRate && len(requests) < MaxBatchRequests {
+				if rate >= pacedRate && len(requests) < fullBatchRequests {
 					sleepUntil(ctx, now.Add(pacingInterval))
 				}
 			}
@@ -92,6 +96,9 @@ func Run(ctx context.Context, phase Phase, senders []Sender) (*Result, error) {
 
 // MaxBatchRequests bounds one call of a Sender.
 const MaxBatchRequests = 1024
+
+// A batch of fullBatchRequests might not hold another job array.
+const fullBatchRequests = MaxBatchRequests - maxArrayLength
 
 // sleepUntil reports whether ctx is still live at wakeTime. It sleeps in the
 // kernel, because an idle Go program rounds a timer up to a millisecond.

@@ -4,6 +4,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -27,6 +28,8 @@ type Workload struct {
 	CheckpointShare float64
 	// StartDelay, if nonzero, makes each task wait between one and two times this long.
 	StartDelay time.Duration
+	// IsMixed adds what makes a full fleet hard to plan: priorities, elastic jobs, tight deadlines and job arrays.
+	IsMixed bool
 }
 
 // Shape of the distributions. The tail of power reaches about half a cell.
@@ -36,11 +39,27 @@ const (
 	maxPowerWatts = 900
 	// A deadline is minimumSlack plus 2 to 10 durations after the earliest start.
 	minimumSlack = 10 * time.Second
+	// In a mixed workload it is mixedSlack plus 1.1 to 1.5 durations for tightShare of the tasks, and otherwise plus 2 to 6.
+	mixedSlack = 3 * time.Second
+	tightShare = 0.4
+	// arrayProbability of the mixed requests begin an array of up to maxArrayLength, which then has about a fifth of the tasks.
+	arrayProbability = 0.005
+	maxArrayLength   = 100
+	// maxMeanPowerWatts keeps the mean clear of maxPowerWatts.
+	maxMeanPowerWatts = 120
 )
 
 // NewWorkload returns the default workload. At 100,000 requests/s it runs 200,000 jobs of 4 MW in all.
 func NewWorkload() Workload {
 	return Workload{TenantCount: 3000, PinnedShare: 0.1, MeanPowerWatts: 20, MeanDuration: 2 * time.Second}
+}
+
+// ScaleToOffer returns the mixed workload in which rate requests a second ask for watts. It lengthens the jobs only if their power cannot suffice.
+func (w Workload) ScaleToOffer(watts, rate float64) Workload {
+	w.IsMixed = true
+	w.MeanPowerWatts = min(watts/rate/w.MeanDuration.Seconds(), maxMeanPowerWatts)
+	w.MeanDuration = time.Duration(watts / rate / w.MeanPowerWatts * float64(time.Second))
+	return w
 }
 
 // Validate returns an error that names the value that is out of range.
@@ -58,10 +77,13 @@ func (w Workload) Validate() error {
 type Request struct {
 	Tenant, RequestID string
 	// Platform is empty unless the task is pinned.
-	Platform           string
-	PowerWatts         float64
-	Duration           time.Duration
-	CheckpointInterval time.Duration
+	Platform   string
+	PowerWatts float64
+	// MinPowerWatts is 0 for a rigid job. At most one of the priorities is set, and none for a standard job.
+	MinPowerWatts       float64
+	IsCritical, IsBatch bool
+	Duration            time.Duration
+	CheckpointInterval  time.Duration
 	// EarliestStart is zero for a task that may start at once.
 	EarliestStart, Deadline time.Time
 	// Scheduled is when the request was due to be sent. Latency counts from it.
@@ -104,12 +126,46 @@ func drawLogNormal(random *rand.Rand, mean, sigma float64) float64 {
 	return mean * math.Exp(sigma*random.NormFloat64()-sigma*sigma/2)
 }
 
+// drawRequestID ignores the seed: an ID must be fresh, and sequential IDs would flatter an ordered index.
+func drawRequestID() string { return strconv.FormatUint(rand.Uint64(), 36) }
+
+// appendRequests appends one request, or the requests of a job array.
+func (g *generator) appendRequests(requests []*Request, random *rand.Rand, scheduled time.Time) []*Request {
+	request, length := g.drawRequest(random, scheduled), 1
+	if g.IsMixed {
+		mixRequest(random, &request)
+		if random.Float64() < arrayProbability {
+			length += random.IntN(maxArrayLength)
+		}
+	}
+	requests = append(requests, &request)
+	for range length - 1 {
+		member := request
+		member.RequestID = drawRequestID()
+		requests = append(requests, &member)
+	}
+	return requests
+}
+
+func mixRequest(random *rand.Rand, request *Request) {
+	priority := random.Float64()
+	request.IsCritical, request.IsBatch = priority < 0.05, priority >= 0.65
+	if random.Float64() < 0.5 {
+		request.MinPowerWatts = math.Ceil(6*request.PowerWatts) / 10
+	}
+	slackFactor := 2 + 4*random.Float64()
+	if random.Float64() < tightShare {
+		slackFactor = 1.1 + 0.4*random.Float64()
+	}
+	start := cmp.Or(request.EarliestStart, request.Scheduled)
+	request.Deadline = start.Add(mixedSlack + time.Duration(slackFactor*float64(request.Duration))).Truncate(time.Millisecond)
+}
+
 func (g *generator) drawRequest(random *rand.Rand, scheduled time.Time) Request {
 	duration := time.Duration(drawLogNormal(random, float64(g.MeanDuration), durationSigma)).Truncate(time.Millisecond) + time.Millisecond
 	request := Request{
-		Tenant: g.tenants[g.tenantTable.drawIndex(random)],
-		// The ID is random even with a fixed seed: it must be fresh, and sequential IDs would flatter an ordered index.
-		RequestID:  strconv.FormatUint(rand.Uint64(), 36),
+		Tenant:     g.tenants[g.tenantTable.drawIndex(random)],
+		RequestID:  drawRequestID(),
 		PowerWatts: min(math.Ceil(10*drawLogNormal(random, g.MeanPowerWatts, powerSigma))/10, maxPowerWatts),
 		Duration:   duration,
 		Scheduled:  scheduled,
