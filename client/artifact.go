@@ -1,10 +1,12 @@
 package client
 
 import (
+	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
@@ -30,17 +32,45 @@ func (f ProgressFunc) report(doneBytes, totalBytes int64) {
 // verified copies. It continues an earlier upload of the same content, and does
 // nothing if that is complete. tenant may be empty for a tenant's token.
 func (c *Client) UploadArtifact(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
-	digest, err := computeSHA256(io.NewSectionReader(content, 0, sizeBytes))
+	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes}, content, onProgress)
+}
+
+// UploadDirectory is UploadArtifact for a tree, such as an os.DirFS, which a job then sees as a directory.
+func (c *Client) UploadDirectory(ctx context.Context, tenant, name string, tree fs.FS, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
+	file, err := os.CreateTemp("", "umbra-*.tar")
 	if err != nil {
 		return nil, err
 	}
-	created, err := umbrav1.NewArtifactServiceClient(c).CreateArtifact(ctx,
-		&umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes, Sha256: digest})
+	defer os.Remove(file.Name())
+	defer file.Close()
+	archive := tar.NewWriter(file)
+	if err := errors.Join(archive.AddFS(tree), archive.Close()); err != nil {
+		return nil, fmt.Errorf("archive the directory: %w", err)
+	}
+	sizeBytes, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	return c.UploadArchive(ctx, tenant, name, file, sizeBytes, onProgress)
+}
+
+// UploadArchive is UploadDirectory for a tar archive, plain or compressed with gzip.
+func (c *Client) UploadArchive(ctx context.Context, tenant, name string, content io.ReaderAt, sizeBytes int64, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
+	return c.uploadContent(ctx, &umbrav1.CreateArtifactRequest{Tenant: tenant, Name: name, SizeBytes: sizeBytes, IsDirectory: true}, content, onProgress)
+}
+
+func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifactRequest, content io.ReaderAt, onProgress ProgressFunc) (_ *umbrav1.Artifact, err error) {
+	sizeBytes := create.SizeBytes
+	create.Sha256, err = computeSHA256(io.NewSectionReader(content, 0, sizeBytes))
+	if err != nil {
+		return nil, err
+	}
+	created, err := umbrav1.NewArtifactServiceClient(c).CreateArtifact(ctx, create)
 	if err != nil {
 		return nil, err
 	}
 	artifact := created.Artifact
-	request := &umbrav1.UploadArtifactRequest{Tenant: tenant, Name: name}
+	request := &umbrav1.UploadArtifactRequest{Tenant: create.Tenant, Name: create.Name}
 	part := make([]byte, min(sizeBytes, MaxUploadPartBytes))
 	err = c.resumeTransfer(ctx, func(server grpc.ClientConnInterface, reportProgress func()) error {
 		for !artifact.Complete {

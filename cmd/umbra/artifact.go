@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
@@ -26,26 +28,15 @@ func newArtifactCommand() *cobra.Command {
 
 func newArtifactUploadCommand() *cobra.Command {
 	var name string
+	var isArchive bool
 	command := &cobra.Command{
-		Use:     "upload FILE",
-		Short:   "Store a file on three cells; run it again to resume",
-		Example: "  umbra artifact upload scene.png\n  umbra artifact upload ./build/tiler --name tiler-v2",
+		Use:     "upload PATH",
+		Short:   "Store a file or a directory on three cells; run it again to resume",
+		Example: "  umbra artifact upload scene.png\n  umbra artifact upload ./build/tiler --name tiler-v2\n  umbra artifact upload scenes/",
 		Args:    cobra.ExactArgs(1),
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			info, err := os.Stat(arguments[0])
-			if err != nil {
-				return err
-			}
-			if !info.Mode().IsRegular() {
-				return newUsageError("%s is not a regular file; upload a directory as an archive", arguments[0])
-			}
-			file, err := os.Open(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer file.Close()
 			onProgress, eraseProgress := startTransferProgress(command)
-			artifact, err := cluster.UploadArtifact(command.Context(), cluster.tenant, cmp.Or(name, filepath.Base(arguments[0])), file, info.Size(), onProgress)
+			artifact, err := uploadPath(command.Context(), cluster, arguments[0], name, isArchive, onProgress)
 			eraseProgress()
 			if err != nil {
 				return err
@@ -53,8 +44,35 @@ func newArtifactUploadCommand() *cobra.Command {
 			return printArtifact(command, artifact)
 		}),
 	}
-	command.Flags().StringVar(&name, "name", "", "name of the artifact (default: the file's name)")
+	command.Flags().StringVar(&name, "name", "", "name of the artifact (default: the last element of the path)")
+	command.Flags().BoolVar(&isArchive, "unpack", false, "the file is a .tar or .tar.gz archive, which jobs see as a directory")
 	return command
+}
+
+func uploadPath(ctx context.Context, cluster *connection, localPath, name string, isArchive bool, onProgress client.ProgressFunc) (*umbrav1.Artifact, error) {
+	info, err := os.Stat(localPath)
+	if err != nil {
+		return nil, err
+	}
+	absolutePath, err := filepath.Abs(localPath)
+	if err != nil {
+		return nil, err
+	}
+	name = cmp.Or(name, filepath.Base(absolutePath))
+	if info.IsDir() {
+		return cluster.UploadDirectory(ctx, cluster.tenant, name, os.DirFS(localPath), onProgress)
+	} else if !info.Mode().IsRegular() {
+		return nil, newUsageError("%s is neither a regular file nor a directory", localPath)
+	}
+	file, err := os.Open(localPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if isArchive {
+		return cluster.UploadArchive(ctx, cluster.tenant, name, file, info.Size(), onProgress)
+	}
+	return cluster.UploadArtifact(ctx, cluster.tenant, name, file, info.Size(), onProgress)
 }
 
 func newArtifactDownloadCommand() *cobra.Command {

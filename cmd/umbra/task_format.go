@@ -233,6 +233,9 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	if count := task.Checkpoint.GetOutputCount(); count > 0 {
 		rows.addField("Outputs", fmt.Sprint(count, " committed"))
 	}
+	if task.CpuTime != nil || task.PeakMemoryBytes > 0 {
+		rows.addField("Measured", fmt.Sprintf("%s of CPU time, %s peak memory", units.FormatDuration(task.CpuTime.AsDuration()), units.FormatBytes(task.PeakMemoryBytes)))
+	}
 	if task.EnergyWattHours >= 0.001 || task.TransferredBytes > 0 {
 		rows.addField("Usage", fmt.Sprintf("%s, %s transferred, %s",
 			units.FormatWattHours(task.EnergyWattHours), units.FormatBytes(task.TransferredBytes), formatCount(int(task.MoveCount), "move")))

@@ -57,6 +57,9 @@ func printTenant(command *cobra.Command, cluster *connection, name string) error
 		rows.addField("Finished tasks", fmt.Sprintf("%d succeeded, %d failed, %d cancelled, %d rejected",
 			usage.GetSucceededTasks(), usage.GetFailedTasks(), usage.GetCancelledTasks(), usage.GetRejectedTasks()))
 		rows.addField("Energy", units.FormatWattHours(usage.GetEnergyWattHours()))
+		if usage.GetCpuSeconds() > 0 {
+			rows.addField("Measured", fmt.Sprintf("%.1f s of CPU time, %s peak memory of one job", usage.CpuSeconds, units.FormatBytes(usage.PeakMemoryBytes)))
+		}
 		rows.addField("Transferred", units.FormatBytes(usage.GetTransferredBytes()))
 		if quota.GetWeight() > 0 {
 			rows.addField("Weight", fmt.Sprint(quota.Weight))

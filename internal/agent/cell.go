@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -12,6 +13,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -24,6 +26,7 @@ type cell struct {
 	directory      string
 	store          *checkpoint.Store
 	transport      *checkpoint.Transport
+	inputCache     *inputs.Cache
 	sendLimiter    *checkpoint.Limiter
 	receiveLimiter *checkpoint.Limiter
 	meter          receiveMeter
@@ -64,8 +67,10 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	c.flowControl.possibleBytes.Store(unlimitedBytes) // The previous process may have left any limit.
 	c.store = checkpoint.NewStore(filepath.Join(c.directory, "store"))
 	c.store.Faults = a.Disk
+	c.inputCache = inputs.NewCache(filepath.Join(c.directory, "inputs"), c.getUnreservedBytes)
 	c.transport = checkpoint.NewTransport(checkpoint.TransportConfig{
-		Store: c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
+		OpenInput: c.inputCache.OpenForPeer,
+		Store:     c.store, Dial: c.dialPeer, Authorize: c.authorizeTransfer, OnReceived: c.recordReceived,
 		GetLogDirectory: c.getLogDirectory, SendLimiter: c.sendLimiter, ReceiveLimiter: c.receiveLimiter, Pool: a.connectionPool,
 		MayAwait: c.hasHeatToReceive, OnAbandoned: func(byteCount int64) { c.meter.addBytes(a.getTime(), int(byteCount)) },
 	})
@@ -77,7 +82,7 @@ func newCell(a *agent, name, platform string, exits []*ledgerpb.ExitReport) (*ce
 	}
 	c.core = core.NewCell(config, c)
 	// No instance outlives its agent, so the directories of the last process are garbage.
-	return c, errors.Join(err, checkpoint.RemoveTree(c.getJobsDirectory()))
+	return c, errors.Join(err, checkpoint.RemoveTree(c.getJobsDirectory()), c.inputCache.Clear())
 }
 
 func (c *cell) getJobsDirectory() string { return filepath.Join(c.directory, "jobs") }
@@ -205,6 +210,9 @@ func (c *cell) recordOperation(ctx context.Context, operation *core.Operation, r
 func (c *cell) CancelOperation(operation *core.Operation) { c.cancels[operation]() }
 
 func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
+	if request := report.GetCheckpoint(); request != nil {
+		request.Usage = c.measureUsage(request.Instance)
+	}
 	c.session.queueReport(number, report)
 }
 
@@ -231,6 +239,9 @@ func (c *cell) AcknowledgeRequests(taskID, requestID uint64) {
 	c.workspaces[taskID].acknowledgedRequestID = requestID
 }
 
-func (c *cell) SaveExit(exit *ledgerpb.ExitReport) { c.agent.exits.saveExit(c.name, exit) }
+func (c *cell) SaveExit(exit *ledgerpb.ExitReport) {
+	exit.Usage = cmp.Or(exit.Usage, c.measureUsage(exit.Instance))
+	c.agent.exits.saveExit(c.name, exit)
+}
 
 func (c *cell) ForgetExit(taskID uint64) { c.agent.exits.forgetExit(c.name, taskID) }

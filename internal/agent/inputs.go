@@ -5,86 +5,118 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path"
+	"slices"
 
-	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/agent/peer"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// stageInputs copies the task's inputs to directory. It continues whatever an
-// earlier call for the same task left there, so it is cheap once they are complete.
-func stageInputs(ctx context.Context, servers grpc.ClientConnInterface, cell string, task *ledgerpb.Task, directory string, limiter *checkpoint.Limiter) error {
-	if len(task.Spec.Inputs) == 0 {
+// stageInputs gives the job its inputs and its image. It outlasts an outage of the servers or of the holders.
+func (w *workspace) stageInputs(ctx context.Context, task *ledgerpb.Task) (err error) {
+	if task.Spec.Exec == nil {
 		return nil
 	}
-	root, err := os.OpenRoot(directory)
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	for index, input := range task.Spec.Inputs {
-		request := &agentpb.ReadInputRequest{
-			Cell: cell, Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, InputIndex: uint32(index),
+	for failureCount := 0; ; failureCount++ {
+		w.job.Image, err = w.staging.Stage(ctx, task)
+		switch code := status.Code(err); {
+		case errors.Is(err, inputs.ErrUnusable), code == codes.NotFound, code == codes.DataLoss:
+			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
+		case err == nil, code == codes.Unknown && !errors.Is(err, inputs.ErrUnavailable): // An error of this cell's disk.
+			return err
 		}
-		file, err := openInputFile(root, input.Path)
-		if err == nil {
-			err = errors.Join(completeInput(ctx, agentpb.NewInputServiceClient(servers), request, input.SizeBytes, file, limiter), file.Close())
-		}
-		if err != nil {
-			return fmt.Errorf("stage input %q: %w", input.Artifact, err)
+		w.cell.agent.logConnectionFailure(failureCount, "stage inputs", err)
+		if !wait.Sleep(ctx, computeRetryDelay(failureCount)) {
+			return err
 		}
 	}
-	return nil
 }
 
-// openInputFile creates a file that the job can read, whichever user it is and
-// whatever the umask. Inputs may be programs, so it is executable.
-func openInputFile(root *os.Root, name string) (*os.File, error) {
-	if err := root.MkdirAll(path.Dir(name), 0o755); err != nil {
-		return nil, err
-	}
-	file, err := root.OpenFile(name, os.O_WRONLY|os.O_CREATE, 0o755)
-	if err != nil {
-		return nil, err
-	}
-	for ; name != "."; name = path.Dir(name) {
-		if err := root.Chmod(name, 0o755); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-	}
-	return file, nil
+// getUnreservedBytes returns the storage that unused inputs may occupy.
+func (c *cell) getUnreservedBytes() int64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.agent.record.StorageBytes - c.core.SumReservedBytes()
 }
 
-func completeInput(ctx context.Context, inputs agentpb.InputServiceClient, request *agentpb.ReadInputRequest, sizeBytes int64, file *os.File, limiter *checkpoint.Limiter) error {
-	offset, err := file.Seek(0, io.SeekEnd)
-	if err != nil || offset == sizeBytes {
-		return err
+// inputNetwork implements inputs.Network.
+type inputNetwork struct{ cell *cell }
+
+func getInputPriority() checkpoint.Priority { return peer.ComputePriority(core.PurposeFetch, 0) }
+
+func getSourceVersion(source *agentpb.InputSource) checkpoint.Version {
+	return checkpoint.Version{Epoch: source.Epoch, Sequence: source.Sequence}
+}
+
+func (n inputNetwork) newClient() agentpb.InputServiceClient {
+	return agentpb.NewInputServiceClient(n.cell.session.connection.Load())
+}
+
+func (n inputNetwork) LocateInputs(ctx context.Context, request *agentpb.LocateInputsRequest) ([]*agentpb.InputSource, error) {
+	request.Cell, request.Platform = n.cell.name, n.cell.platform
+	response, err := n.newClient().LocateInputs(ctx, request)
+	return response.GetSources(), err
+}
+
+func (n inputNetwork) OpenOwnCopy(ctx context.Context, source *agentpb.InputSource) (inputs.Tree, error) {
+	if !slices.ContainsFunc(source.Replicas, func(holder *agentpb.InputHolder) bool { return holder.Cell == n.cell.name }) {
+		return nil, errors.New("this cell holds no copy")
 	}
+	return n.cell.store.OpenResult(ctx, checkpoint.ObjectID(source.ObjectId), getSourceVersion(source))
+}
+
+func (n inputNetwork) OpenCache(ctx context.Context, holder *agentpb.InputHolder, key string) (inputs.Tree, error) {
+	return n.cell.transport.OpenCachedInput(ctx, checkpoint.Peer{Name: holder.Cell}, key, getInputPriority())
+}
+
+func (n inputNetwork) OpenReplica(ctx context.Context, holder *agentpb.InputHolder, source *agentpb.InputSource) (inputs.Tree, error) {
+	return n.cell.transport.OpenResultByDigest(ctx, checkpoint.Peer{Name: holder.Cell, Address: holder.Address},
+		checkpoint.ObjectID(source.ObjectId), getSourceVersion(source), source.ResultTree, getInputPriority())
+}
+
+func (n inputNetwork) OpenRelay(ctx context.Context, request *agentpb.ReadInputRequest) inputs.Tree {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request.Offset = offset
-	stream, err := inputs.ReadInput(ctx, request)
-	if err != nil {
-		return err
+	return &relayedArtifact{ctx, cancel, n.newClient(), proto.CloneOf(request)}
+}
+
+func (n inputNetwork) PaceReception(ctx context.Context, byteCount int) error {
+	return n.cell.receiveLimiter.Wait(ctx, getInputPriority(), byteCount)
+}
+
+// relayedArtifact is the tree of an artifact that a server reads for this cell.
+type relayedArtifact struct {
+	ctx     context.Context
+	cancel  context.CancelFunc
+	client  agentpb.InputServiceClient
+	request *agentpb.ReadInputRequest
+}
+
+func (a *relayedArtifact) Close() { a.cancel() }
+
+func (a *relayedArtifact) ListFiles() ([]checkpoint.FileInfo, error) {
+	return []checkpoint.FileInfo{{Path: checkpoint.ArtifactPath}}, nil
+}
+
+func (a *relayedArtifact) ReadFile(_ string, offset int64, consume func([]byte) error) error {
+	a.request.Offset = offset
+	stream, err := a.client.ReadInput(a.ctx, a.request)
+	for err == nil {
+		var response *agentpb.ReadInputResponse
+		response, err = stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = consume(response.Data)
+		}
 	}
-	for offset < sizeBytes {
-		response, err := stream.Recv()
-		if err != nil {
-			return fmt.Errorf("at offset %d of %d: %w", offset, sizeBytes, err)
-		}
-		if err := limiter.Wait(ctx, peer.ComputePriority(core.PurposeFetch, 0), len(response.Data)); err != nil {
-			return err
-		}
-		if _, err := file.Write(response.Data); err != nil {
-			return err
-		}
-		offset += int64(len(response.Data))
-	}
-	return nil
+	return err
 }

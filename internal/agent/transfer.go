@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,7 +92,7 @@ func (c *cell) authorizeTransfer(ctx context.Context, access checkpoint.Access) 
 	err := c.waitUntil(ctx, func() bool {
 		byteCount = c.core.GetDataBytes(id)
 		if !access.Write {
-			return c.core.MayRead(id, peerCell)
+			return c.core.MayRead(id, peerCell) || c.core.HasResult(id, access.Capability)
 		}
 		lacksLease = !c.hasLease
 		if c.hasLease {
@@ -124,7 +125,7 @@ func (c *cell) recordReceived(snapshot checkpoint.Snapshot) {
 // dialPeer connects through the backplane proxy if the hardware names one, and directly otherwise.
 func (c *cell) dialPeer(ctx context.Context, target checkpoint.Peer) (net.Conn, error) {
 	proxyAddress, proxyKey := c.agent.sensor.getBackplane()
-	address := proxyAddress
+	address := cmp.Or(proxyAddress, target.Address)
 	if address == "" {
 		var err error
 		if address, err = c.session.resolveCell(ctx, target.Name); err != nil {

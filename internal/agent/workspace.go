@@ -11,12 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
-	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/agent/inputs"
 	"github.com/kobalt-orbital/umbra/internal/checkpoint"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/synthetic"
@@ -42,6 +39,7 @@ type workspace struct {
 	taskID    uint64
 	directory string
 	job       driver.Job
+	staging   *inputs.Staging
 	// restorers holds that of the state tree, and then that of the result tree.
 	restorers [2]*checkpoint.Restorer
 	// state and result remember which files have not changed since the last capture.
@@ -57,6 +55,8 @@ type workspace struct {
 	epoch                 uint64
 	acknowledgedRequestID uint64
 	isRemoved             bool
+	metered               driver.Metered
+	earlierUsage          *ledgerpb.Usage
 }
 
 // getWorkspace returns the task's workspace, which it creates if necessary.
@@ -70,6 +70,7 @@ func (c *cell) getWorkspace(taskID uint64) *workspace {
 	w := &workspace{cell: c, taskID: taskID, directory: directory}
 	w.job = locateDirectories(directory)
 	w.job.Host = w
+	w.staging = inputs.NewStaging(c.inputCache, inputNetwork{c}, w.job.InputDirectory)
 	w.state, w.result = checkpoint.NewSource(w.job.StateDirectory), checkpoint.NewSource(w.job.ResultDirectory)
 	w.restorers = [...]*checkpoint.Restorer{
 		c.store.NewRestorer(checkpoint.ObjectID(taskID), checkpoint.StateTree, w.job.StateDirectory),
@@ -96,7 +97,7 @@ func (c *cell) removeWorkspaces() (err error) {
 	for _, w := range c.workspaces {
 		err = errors.Join(err, w.remove(false))
 	}
-	return err
+	return errors.Join(err, c.inputCache.Clear())
 }
 
 // prepareArrival does ahead of a move what would otherwise lengthen its pause.
@@ -108,31 +109,7 @@ func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operatio
 			err = restorer.Prepare(ctx, getVersion(operation.Content))
 		}
 	}
-	return errors.Join(err, w.copyInputs(ctx, operation.Task))
-}
-
-// copyInputs stages the task's inputs. It outlasts a failover or an outage of the servers.
-func (w *workspace) copyInputs(ctx context.Context, task *ledgerpb.Task) error {
-	c := w.cell
-	if task.Spec.Exec == nil && len(task.Spec.Inputs) == 0 {
-		return nil
-	}
-	if err := os.MkdirAll(w.job.InputDirectory, 0o700); err != nil {
-		return err
-	}
-	for failureCount := 0; ; failureCount++ {
-		err := stageInputs(ctx, c.session.connection.Load(), c.name, task, w.job.InputDirectory, c.receiveLimiter)
-		switch status.Code(err) {
-		case codes.OK, codes.Unknown: // Unknown is an error of this cell's disk.
-			return err
-		case codes.NotFound, codes.DataLoss:
-			return fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
-		}
-		c.agent.logConnectionFailure(failureCount, "stage inputs", err)
-		if !wait.Sleep(ctx, computeRetryDelay(failureCount)) {
-			return err
-		}
-	}
+	return errors.Join(err, w.stageInputs(ctx, operation.Task))
 }
 
 // startInstance restores the task's checkpoint, and returns what it restored.
@@ -141,7 +118,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
 	restored, err := w.restoreDirectories(ctx, task.Checkpoint)
 	if err == nil {
-		err = w.copyInputs(ctx, task)
+		err = w.stageInputs(ctx, task)
 	}
 	if err != nil {
 		return nil, err
@@ -161,6 +138,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", driver.ErrJobFailed, err)
 	}
+	w.beginMetering(task)
 	c.reachPoint(ctx, fault.PointStarted, w.arrival)
 	return restored, nil
 }
@@ -187,6 +165,7 @@ func (w *workspace) restoreDirectories(ctx context.Context, acknowledged *ledger
 		restored, w.resumePoint = describeSnapshot(snapshot), resumePoint
 	} else if w.arrival != nil {
 		// The move failed and the task starts from nothing, so what was prepared is void.
+		w.staging.Release()
 		err = checkpoint.RemoveTree(w.directory)
 	}
 	outputDirectory := filepath.Join(w.job.ResultDirectory, driver.OutputDirectoryName)
@@ -290,6 +269,7 @@ func (w *workspace) remove(keepsLogs bool) (err error) {
 	if w.instance != nil {
 		w.instance.Stop()
 	}
+	w.staging.Release()
 	if keepsLogs {
 		err = c.store.KeepLogs(checkpoint.ObjectID(w.taskID), getLogDirectory(w.job))
 	}

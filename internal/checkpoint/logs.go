@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,7 +20,7 @@ func (s *Store) GetLogDirectory(id ObjectID) string {
 // KeepLogs durably links the files of directory, the logs of a job that ended
 // without a result, into an object. They are deleted with it, and not replicated.
 func (s *Store) KeepLogs(id ObjectID, directory string) error {
-	files, err := logDirectory(directory).listFiles()
+	files, err := plainDirectory(directory).listFiles()
 	if err != nil {
 		return err
 	}
@@ -47,23 +48,26 @@ func (s *Store) KeepLogs(id ObjectID, directory string) error {
 	return errors.Join(s.sync.SyncDirectory(destination), s.sync.SyncDirectory(s.getObjectDirectory(id)), s.syncParents())
 }
 
-// logDirectory is a flat directory of growing files that only the agent writes.
-type logDirectory string
+// plainDirectory is a tree that only the agent writes. Its files may grow.
+type plainDirectory string
 
-func (d logDirectory) close() {}
+func (d plainDirectory) close() {}
 
-func (d logDirectory) listFiles() ([]FileInfo, error) {
-	entries, err := os.ReadDir(string(d))
+func (d plainDirectory) listFiles() ([]FileInfo, error) {
 	var files []FileInfo
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-			files = append(files, FileInfo{entry.Name(), info.Size()})
+	err := fs.WalkDir(os.DirFS(string(d)), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
 		}
-	}
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+			files = append(files, FileInfo{path, info.Size()})
+		}
+		return nil
+	})
 	return files, classifyMissingFile(err)
 }
 
-func (d logDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {
+func (d plainDirectory) readFile(_ context.Context, path string, offset int64, destination io.Writer) error {
 	file, err := os.OpenInRoot(string(d), path)
 	if err != nil {
 		return classifyMissingFile(err)

@@ -112,8 +112,18 @@ type fileTree interface {
 	close()
 }
 
-func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
-	switch operation {
+// openFileTree returns what hello asks for, if the peer may read it.
+func (t transfer) openFileTree(s *stream, hello *pb.Hello) (fileTree, error) {
+	switch hello.Operation {
+	case pb.Operation_OPERATION_READ_INPUT:
+		return t.openCachedInput(s.ctx, string(hello.Capability))
+	case pb.Operation_OPERATION_READ_RESULT:
+		s.capability = hello.Capability
+	}
+	if _, err := t.authorize(s, false); err != nil {
+		return nil, err
+	}
+	switch hello.Operation {
 	case pb.Operation_OPERATION_READ_RESULT:
 		return t.config.Store.openTree(t.id, t.version, ResultTree)
 	case pb.Operation_OPERATION_READ_STATE:
@@ -121,18 +131,15 @@ func (t transfer) openFileTree(operation pb.Operation) (fileTree, error) {
 	}
 	if t.config.GetLogDirectory != nil {
 		if directory := t.config.GetLogDirectory(t.id, t.version.Epoch); directory != "" {
-			return logDirectory(directory), nil
+			return plainDirectory(directory), nil
 		}
 	}
 	return nil, fmt.Errorf("running job of object %d: %w", t.id, ErrNotFound)
 }
 
 // acceptReader answers queries until the reader disconnects.
-func (t transfer) acceptReader(s *stream, operation pb.Operation) error {
-	if _, err := t.authorize(s, false); err != nil {
-		return s.refuse(err)
-	}
-	tree, err := t.openFileTree(operation)
+func (t transfer) acceptReader(s *stream, hello *pb.Hello) error {
+	tree, err := t.openFileTree(s, hello)
 	if err != nil {
 		return s.refuse(err)
 	}

@@ -50,6 +50,8 @@ type stream struct {
 	conn         net.Conn
 	peerName     string
 	stallTimeout time.Duration
+	// capability is Access.Capability.
+	capability []byte
 	// ctx ends, and conn closes, on close or when the parent context ends.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -31,6 +31,8 @@ type Access struct {
 	Object  ObjectID
 	Version Version
 	Write   bool
+	// Capability is set if the peer reads a result tree, and claims that this is its digest.
+	Capability []byte
 }
 
 // Permit allows an Access.
@@ -63,6 +65,8 @@ type TransportConfig struct {
 	// GetLogDirectory, if set, returns the log directory of the instance that
 	// writes or wrote an object here, or "".
 	GetLogDirectory func(id ObjectID, epoch uint64) string
+	// OpenInput, if set, returns the directory of a cached input, and a function that ends the read. It may block.
+	OpenInput func(ctx context.Context, key string) (directory string, release func(), err error)
 	// OnReceived, if set, is called once a pushed or uploaded version is verified here.
 	OnReceived func(Snapshot)
 	// SendLimiter and ReceiveLimiter pace all transfers. Nil is unlimited.
@@ -254,8 +258,8 @@ func (t *Transport) serveStream(s *stream, hello *pb.Hello) error {
 	case hello.Operation == pb.Operation_OPERATION_FETCH:
 		return accepted.acceptFetch(s)
 	case hello.Operation == pb.Operation_OPERATION_READ_RESULT, hello.Operation == pb.Operation_OPERATION_READ_STATE,
-		hello.Operation == pb.Operation_OPERATION_READ_LOGS:
-		return accepted.acceptReader(s, hello.Operation)
+		hello.Operation == pb.Operation_OPERATION_READ_LOGS, hello.Operation == pb.Operation_OPERATION_READ_INPUT:
+		return accepted.acceptReader(s, hello)
 	case hello.Operation == pb.Operation_OPERATION_UPLOAD:
 		return accepted.acceptUpload(s, decodeChain(hello.Chain))
 	case hello.Operation == pb.Operation_OPERATION_JOIN:
@@ -272,7 +276,7 @@ func (s *stream) refuse(err error) error {
 }
 
 func (t transfer) authorize(s *stream, isWrite bool) (replicaToken uint64, err error) {
-	s.permit, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite})
+	s.permit, err = t.config.Authorize(s.ctx, Access{Peer: s.peerName, Object: t.id, Version: t.version, Write: isWrite, Capability: s.capability})
 	if err != nil && !errors.Is(err, ErrUnauthorized) {
 		return 0, fmt.Errorf("%w: %w", ErrUnauthorized, err)
 	}

@@ -71,9 +71,18 @@ type Job struct {
 	ResultDirectory string
 	// InputDirectory holds the staged inputs. Checkpoints omit it.
 	InputDirectory string
+	// Image is nil for a job that uses the cell's system directories.
+	Image *Image
 	// ScratchDirectory is for the driver's own files. Checkpoints omit it.
 	ScratchDirectory string
 	Host             Host
+}
+
+// Image is an unpacked container image, which several jobs may share.
+type Image struct {
+	RootDirectory string
+	// Environment has the image's default variables, as NAME=VALUE.
+	Environment []string
 }
 
 // Host is the agent's side of one instance. It is safe for concurrent use.

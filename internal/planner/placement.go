@@ -164,10 +164,13 @@ func (p *Planner) FindPlacement(now int64, task *ledgerpb.Task, remainingWork, e
 	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getProfile())}, true
 }
 
-// listPreferredCells returns the cells that hold the task's checkpoint, or else those that its spec prefers.
+// listPreferredCells returns the cells that hold the task's checkpoint, or else those that its spec prefers or that have its inputs.
 func (p *Planner) listPreferredCells(task *ledgerpb.Task) []string {
 	if !ledger.HasData(task.Checkpoint.GetContent()) {
-		return task.Spec.Cells
+		if len(task.Spec.Cells) > 0 {
+			return task.Spec.Cells
+		}
+		return p.replicas.ListCellsWithInputs(task)
 	}
 	var names []string
 	for _, replica := range p.state.Object(task.Id).GetReplicas() {

@@ -58,6 +58,9 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	block := p.exits.Allocate(p.state.KeepsTasksDecoded())
 	task := lifecycle.CopyTaskTo(&block.task, old)
 	task.Epoch = report.Instance.Epoch
+	if report.Usage != nil && !report.Interrupted {
+		task.Usage = report.Usage
+	}
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
@@ -140,6 +143,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	}
 	task := lifecycle.CopyTask(old)
 	task.TransferredBytes += report.TransferredBytes
+	task.Usage = cmp.Or(report.Usage, task.Usage)
 	transaction := p.committer.NewTransaction(now, task)
 	if refusal := p.replicas.AddCheckpoint(transaction, task, report.Checkpoint, report.Receipts); refusal != nil {
 		return refusal

@@ -107,7 +107,7 @@ func newArtifactAudit(ctx context.Context, key *shardpb.ArtifactKey) *ledgerpb.A
 // convertArtifact converts an artifact's record, whose reserved storage is its size.
 func convertArtifact(object *ledgerpb.Object) *umbrav1.Artifact {
 	artifact := &umbrav1.Artifact{
-		Name: object.Name, SizeBytes: object.ReservedBytes, Sha256: object.Digest, Complete: object.Content != nil,
+		Name: object.Name, SizeBytes: object.ReservedBytes, Sha256: object.Digest, Complete: object.Content != nil, IsDirectory: object.IsDirectory,
 		CreatedAt:   convert.ToTimestamp(object.CreatedAt),
 		ExpiresAt:   convert.ToTimestamp(max(object.ExpiresAt, object.PinnedUntil)),
 		PinnedUntil: convert.ToTimestamp(object.PinnedUntil),
@@ -125,6 +125,9 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	if err != nil {
 		return nil, err
 	}
+	if request.IsDirectory && !s.isUpgraded() {
+		return nil, newUpgradeError("a directory artifact")
+	}
 	var checker convert.Checker
 	checker.CheckRange("size_bytes", request.SizeBytes, checkpoint.MaxTreeBytes)
 	digest, err := hex.DecodeString(request.Sha256)
@@ -134,7 +137,7 @@ func (s *artifactService) CreateArtifact(ctx context.Context, request *umbrav1.C
 	if checker.Err() != nil {
 		return nil, checker.Err()
 	}
-	create := &ledgerpb.CreateArtifact{SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest)}
+	create := &ledgerpb.CreateArtifact{IsDirectory: request.IsDirectory, SizeBytes: request.SizeBytes, Digest: hex.EncodeToString(digest)}
 	object, err := s.changeArtifact(ctx, key, &ledgerpb.ArtifactCommand{CallId: deriveCallID(ctx, key.Name), Kind: &ledgerpb.ArtifactCommand_Create{Create: create}}, newArtifactAudit(ctx, key))
 	if err != nil {
 		return nil, err

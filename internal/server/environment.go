@@ -17,11 +17,16 @@ const redactedValue = "[redacted]"
 // convertTask returns task as origin may see it at the ledger time now.
 func (s *directoryCache) convertTask(origin *caller, task *ledgerpb.Task, now int64) (converted *umbrav1.Task, err error) {
 	spec := task.Spec
-	if origin.role == roleTenant {
+	isTenant := origin.role == roleTenant
+	if isTenant {
 		spec, err = submission.OpenEnvironment(s.loadView(), task.Tenant, task.RequestId, spec)
-	} else if len(spec.GetExec().GetEnv()) > 0 {
+	}
+	if exec := spec.GetExec(); len(exec.GetSecrets()) > 0 || len(exec.GetEnv()) > 0 && !isTenant {
 		spec = ledger.CopyMessage(spec)
-		spec.Exec = submission.ReplaceValues(spec.Exec, redactedValue)
+		spec.Exec = submission.ReplaceValues(exec, redactedValue)
+		if isTenant {
+			spec.Exec.Env = exec.Env
+		}
 	}
 	converted = convert.ToAPITaskWithoutSpec(task, now)
 	converted.Spec = convert.ToAPISpec(spec)

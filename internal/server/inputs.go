@@ -8,8 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
-	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
@@ -21,7 +19,7 @@ const maxConcurrentPins = 256
 // artifactPin is the one pin of an artifact for a batch, and its result.
 type artifactPin struct {
 	until              int64
-	sizeBytes          int64
+	artifact           *ledgerpb.Object
 	submissionDeadline int64
 	err                error
 }
@@ -43,7 +41,7 @@ func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Ent
 		calls.Go(func() error {
 			command := &ledgerpb.ArtifactCommand{Kind: &ledgerpb.ArtifactCommand_PinUntil{PinUntil: pin.until}}
 			object, err := s.changeArtifact(ctx, &shardpb.ArtifactKey{Tenant: name.tenant, Name: name.name}, command, nil)
-			pin.sizeBytes, pin.err = object.GetReservedBytes(), err
+			pin.artifact, pin.err = object, err
 			// A leader of release 0.1.0 does not renew the deadline.
 			if s.isUpgraded() {
 				pin.submissionDeadline = object.GetSubmissionDeadline()
@@ -55,12 +53,21 @@ func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Ent
 	for _, entry := range submissions {
 		for _, input := range entry.Command.Spec.Inputs {
 			pin := pins[artifactName{entry.Command.Tenant, input.Artifact}]
-			input.SizeBytes, entry.Err = pin.sizeBytes, cmp.Or(entry.Err, pin.err)
+			describeArtifact(input, pin.artifact)
+			entry.Err = cmp.Or(entry.Err, pin.err)
 			entry.Command.SubmissionDeadline = min(cmp.Or(entry.Command.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
 		}
 		if isMissingInput(entry.Err) {
 			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
 		}
+	}
+}
+
+// describeArtifact fills in what input takes from its artifact, which may be nil.
+func describeArtifact(input *ledgerpb.Input, artifact *ledgerpb.Object) {
+	input.SizeBytes = artifact.GetReservedBytes()
+	if artifact.GetIsDirectory() && input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
+		input.Form = ledgerpb.InputForm_INPUT_FORM_DIRECTORY
 	}
 }
 
@@ -82,7 +89,7 @@ func (s *dataRelay) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitC
 	}
 	for index, stored := range result.Tasks[0].Spec.Inputs {
 		if index < len(submit.Spec.Inputs) {
-			submit.Spec.Inputs[index].SizeBytes = stored.SizeBytes
+			submit.Spec.Inputs[index].SizeBytes, submit.Spec.Inputs[index].Form = stored.SizeBytes, stored.Form
 		}
 	}
 	return nil
@@ -98,41 +105,11 @@ func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledg
 		if err != nil {
 			return err
 		}
-		input.SizeBytes = object.ReservedBytes
+		describeArtifact(input, object.Object)
 	}
 	return nil
 }
 
 func newInputError(cause error) error {
 	return status.Errorf(codes.InvalidArgument, "spec.inputs.artifact: %s", status.Convert(cause).Message())
-}
-
-type inputService struct {
-	agentpb.UnimplementedInputServiceServer
-	*dataRelay
-}
-
-// ReadInput lets an agent read only the inputs of a task that its cell runs or receives.
-func (s *inputService) ReadInput(request *agentpb.ReadInputRequest, stream agentpb.InputService_ReadInputServer) error {
-	ctx := stream.Context()
-	errDenied := status.Errorf(codes.PermissionDenied, "cell %.70q has no task with this input", request.Cell)
-	if request.Task == nil || !getCaller(ctx).node.HasCell(request.Cell) {
-		return errDenied
-	}
-	result, _, err := s.submissions.QueryTask(ctx, request.Task, &shardpb.Query{Kind: &shardpb.Query_Task{Task: request.Task}})
-	if status.Code(err) == codes.NotFound {
-		return errDenied
-	}
-	if err != nil {
-		return err
-	}
-	task := result.Tasks[0]
-	isAssigned := task.Cell == request.Cell || task.Move.GetTarget() == request.Cell
-	if !isAssigned || !ledger.IsStarted(task) || int(request.InputIndex) >= len(task.Spec.Inputs) {
-		return errDenied
-	}
-	key := &shardpb.ArtifactKey{Tenant: task.Tenant, Name: task.Spec.Inputs[request.InputIndex].Artifact}
-	return s.relayArtifact(ctx, key, request.Offset, func(data []byte) error {
-		return stream.Send(&agentpb.ReadInputResponse{Data: data})
-	})
 }

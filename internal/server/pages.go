@@ -28,6 +28,9 @@ func (s *Server) registerPages() {
 	s.gateway.Handle("GET /{$}", http.RedirectHandler(dashboard.Prefix, http.StatusFound))
 	s.gateway.Handle("GET "+dashboard.Prefix, dashboard.NewPageHandler())
 	s.gateway.Handle("GET "+dashboard.FleetPath, s.requireRoles(roleOperator, dashboard.NewFleetHandler(s.listCellsByShard)))
+	outputs := &outputService{dataRelay: s.data}
+	s.gateway.Handle("GET /v1/logs", s.newDownloadHandler(umbrav1.OutputService_ReadLogs_FullMethodName, "text/plain; charset=utf-8", outputs.downloadLogs))
+	s.gateway.Handle("GET /v1/output", s.newDownloadHandler(umbrav1.OutputService_ReadOutputs_FullMethodName, "application/octet-stream", outputs.downloadOutput))
 	s.gateway.Handle("GET /metrics", s.requireRoles(roleMonitor|roleOperator, promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})))
 	s.gateway.Handle("GET /debug/pprof/", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Index)))
 	s.gateway.Handle("GET /debug/pprof/profile", s.requireRoles(roleOperator, http.HandlerFunc(pprof.Profile)))

@@ -12,6 +12,7 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
@@ -212,6 +213,9 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	spec, err := convert.ToLedgerSpec(request.Spec)
 	if err != nil {
 		return nil, err
+	}
+	if !s.isUpgraded() && ledger.GetRequiredProtocol(spec) > 0 {
+		return nil, newUpgradeError("an image, a secret or another task's outputs")
 	}
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
 	return submit, submission.SealEnvironment(s.loadView(), submit)

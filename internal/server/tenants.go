@@ -106,5 +106,7 @@ func addUsage(total *umbrav1.Usage, part *storepb.Usage) {
 	total.RejectedTasks += part.GetRejectedTasks()
 	total.EnergyWattHours += part.GetEnergyJoules() / joulesPerWattHour
 	total.TransferredBytes += part.GetTransferredBytes()
+	total.CpuSeconds += float64(part.GetCpuTime()) / 1000
+	total.PeakMemoryBytes = max(total.PeakMemoryBytes, part.GetPeakMemoryBytes())
 	total.StorageBytes += part.GetStorageBytes()
 }

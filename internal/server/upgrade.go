@@ -5,6 +5,8 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // upgradeCluster raises the directory's version once every server knows the new one. The leader of shard 0 does that.
@@ -39,3 +41,8 @@ func (s *Server) isEveryServerReadyToUpgrade(ctx context.Context, nextRevision u
 }
 
 func (s *directoryCache) isUpgraded() bool { return s.loadView().IsUpgraded() }
+
+// newUpgradeError refuses a feature that a leader of release 0.1.0 would ignore.
+func newUpgradeError(feature string) error {
+	return status.Errorf(codes.FailedPrecondition, "%s needs every server to run this release", feature)
+}

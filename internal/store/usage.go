@@ -55,7 +55,9 @@ func (u *usageTable) addTask(task *ledgerpb.Task) *storepb.Usage {
 		usage.RejectedTasks++
 	}
 	usage.EnergyJoules += float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
-	usage.TransferredBytes += task.TransferredBytes
+	usage.TransferredBytes += task.TransferredBytes + task.Usage.GetInputBytes()
+	usage.CpuTime += task.Usage.GetCpuTime()
+	usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, task.Usage.GetPeakMemoryBytes())
 	return usage
 }
 

@@ -18,6 +18,7 @@ from umbra._transfer import (
     ProgressCallback,
     download_output,
     resolve_output_path,
+    upload_directory,
     upload_file,
 )
 from umbra._transport import Transport, UmbraError
@@ -242,9 +243,13 @@ class Client:
         return tasks + map_concurrently(self.get_task, set(request_ids) - {task.request_id for task in tasks})
 
     def upload(self, path: StrPath, name: str | None = None, *, on_progress: ProgressCallback | None = None) -> str:
-        """Store a file as an artifact, and return its name once it is replicated. It continues an earlier upload."""
-        name = name or Path(path).name
-        upload_file(self._transport, {"tenant": self._tenant, "name": name}, Path(path), on_progress)
+        """Store a file or a directory as an artifact, and return its name once it is replicated.
+
+        It continues an earlier upload.
+        """
+        name = name or Path(path).absolute().name
+        upload = upload_directory if Path(path).is_dir() else upload_file
+        upload(self._transport, {"tenant": self._tenant, "name": name}, Path(path), on_progress)
         return name
 
     def list_outputs(self, request_id: str, *, checkpoint_state: bool = False) -> dict[str, int]:

@@ -70,6 +70,10 @@ class TaskSpec:
     deadline: datetime | timedelta
     command: Sequence[str] = ()
     env: Mapping[str, str] = field(default_factory=dict)
+    secrets: Mapping[str, str] = field(default_factory=dict, repr=False)
+    """Environment variables that only the job sees."""
+    image: str | None = None
+    """The name of an uploaded OCI image archive to run the job in."""
     synthetic: bool = False
     dirty_fraction: float | None = None
     min_power_watts: float | None = None
@@ -97,8 +101,8 @@ class TaskSpec:
     def __post_init__(self) -> None:
         if self.synthetic == bool(self.command):
             raise ValueError("a TaskSpec needs either command or synthetic=True")
-        if self.env if self.synthetic else self.dirty_fraction is not None:
-            raise ValueError("env requires command, and dirty_fraction requires synthetic=True")
+        if (self.env or self.secrets) if self.synthetic else self.dirty_fraction is not None:
+            raise ValueError("env and secrets require command, and dirty_fraction requires synthetic=True")
         self.to_message()
 
     def _format_time(self, name: str, value: datetime | timedelta | None) -> str | None:
@@ -114,7 +118,8 @@ class TaskSpec:
         def format_duration(value: timedelta | None) -> str | None:
             return None if value is None else f"{value.total_seconds():.6f}s"
 
-        driver: Message = {"exec": {"command": list_strings("command", self.command), "env": dict(self.env)}}
+        command = list_strings("command", self.command)
+        driver: Message = {"exec": {"command": command, "env": dict(self.env), "secrets": dict(self.secrets)}}
         if self.synthetic:
             driver = {"synthetic": {"dirtyFraction": self.dirty_fraction}}
         return driver | {
@@ -138,6 +143,7 @@ class TaskSpec:
             "cells": list_strings("cells", self.cells),
             "labels": dict(self.labels),
             "inputs": [{"artifact": artifact, "path": path} for path, artifact in self.inputs.items()],
+            "image": self.image,
             "outputPaths": list_strings("output_paths", self.output_paths),
         }
 

@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import tarfile
+import tempfile
 from base64 import b64decode, b64encode
 from collections.abc import Callable
 from pathlib import Path
@@ -19,12 +21,25 @@ TRANSFER_SILENCE_SECONDS = 30
 MIN_REPLICATION_BYTES_PER_SECOND = 1e6
 
 
-def upload_file(transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None) -> None:
+def upload_directory(transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None) -> None:
+    """Upload the tree at path as an archive that jobs see unpacked."""
+    with tempfile.TemporaryDirectory() as directory:
+        archive_path = Path(directory) / "tree.tar"
+        with tarfile.open(archive_path, "w") as archive:
+            archive.add(path.resolve(), ".")
+        upload_file(transport, key, archive_path, on_progress, is_directory=True)
+
+
+def upload_file(
+    transport: Transport, key: Message, path: Path, on_progress: ProgressCallback | None, *, is_directory: bool = False
+) -> None:
     """Upload path as the artifact that key names, from wherever an earlier upload ended."""
     with path.open("rb") as file:
         digest = hashlib.file_digest(file, "sha256").hexdigest()
         size = file.tell()
-        response = transport.call("ArtifactService/CreateArtifact", key | {"sizeBytes": size, "sha256": digest})
+        response = transport.call(
+            "ArtifactService/CreateArtifact", key | {"sizeBytes": size, "sha256": digest, "isDirectory": is_directory}
+        )
         offset, part = 0, b""  # An empty part asks where to resume.
         while not response["artifact"].get("complete"):
             replication_seconds = size / MIN_REPLICATION_BYTES_PER_SECOND if offset + len(part) == size else 0

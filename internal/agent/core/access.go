@@ -1,6 +1,8 @@
 package core
 
 import (
+	"crypto/subtle"
+
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
@@ -9,6 +11,19 @@ import (
 // peerCell is a server, which may read anything.
 func (c *Cell) MayRead(objectID uint64, peerCell string) bool {
 	return peerCell == "" || ledger.FindReplica(c.findObject(objectID).getRecord(), peerCell) != nil
+}
+
+// HasResult reports whether digest is that of the object's acknowledged result tree. A cell that knows it may read that tree.
+func (c *Cell) HasResult(objectID uint64, digest []byte) bool {
+	return len(digest) > 0 && subtle.ConstantTimeCompare(digest, c.findObject(objectID).getRecord().GetContent().GetResultTree()) == 1
+}
+
+// SumReservedBytes returns the storage that the schedule's objects reserve.
+func (c *Cell) SumReservedBytes() (byteCount int64) {
+	for _, o := range c.store.objects {
+		byteCount += o.record.GetReservedBytes()
+	}
+	return byteCount
 }
 
 // GetDataBytes returns the storage that the schedule reserves for an object.

@@ -64,7 +64,7 @@ func (m *Manager) ChangeArtifact(now int64, command *ledgerpb.ArtifactCommand) *
 func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, existing *ledgerpb.Object) *ledgerpb.Result {
 	create := command.GetCreate()
 	if existing != nil {
-		if existing.Digest != create.Digest {
+		if existing.Digest != create.Digest || existing.IsDirectory != create.IsDirectory {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS, "artifact %q exists with other content", command.Name)
 		}
 		return &ledgerpb.Result{Object: existing}
@@ -77,7 +77,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 		return refusal
 	}
 	object := &ledgerpb.Object{
-		Id: m.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest,
+		Id: m.state.Sequence() + 1, Tenant: command.Tenant, Name: command.Name, Digest: create.Digest, IsDirectory: create.IsDirectory,
 		ReservedBytes: create.SizeBytes, CreatedAt: now, ExpiresAt: now + uploadRetention,
 	}
 	m.addMissingReplicas(now, object, nil, "")

@@ -115,10 +115,10 @@ func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) in
 	if ledger.IsStarted(task) && task.Cell == name {
 		return 0
 	}
-	byteCount := lifecycle.SumInputBytes(task.Spec)
+	byteCount, readyAt := m.inputLocations.measureMissingInputs(task, name)
 	if content := task.Checkpoint.GetContent(); ledger.HasData(content) &&
 		!m.state.HasCopy(ledger.FindReplica(m.state.Object(task.Id), name)) {
 		byteCount += lifecycle.GetContentBytes(content)
 	}
-	return m.EstimateTransferTime(name, byteCount)
+	return max(0, readyAt-m.state.Time()) + m.EstimateTransferTime(name, byteCount)
 }

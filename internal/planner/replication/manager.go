@@ -32,7 +32,8 @@ type Manager struct {
 	requiredCopies, requiredPlatforms int
 	moveCount, evacuatingCellCount    int
 	// artifactUsage sums each tenant's artifacts.
-	artifactUsage map[string]artifactUsage
+	artifactUsage  map[string]artifactUsage
+	inputLocations inputLocations
 	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
 	penalizedUntil map[string]int64
 }
@@ -52,6 +53,7 @@ func (m *Manager) Observe(change *ledger.Change) {
 	}
 	for _, task := range change.Tasks {
 		m.observeTask(task.Old, task.New)
+		m.inputLocations.observeTask(m.state.Time(), task.Old, task.New)
 	}
 	for _, object := range change.Objects {
 		m.observeObject(object.Old, object.New)

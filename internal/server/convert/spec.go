@@ -105,14 +105,18 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 		if synthetic.DirtyFraction != nil {
 			dirtyFraction = *synthetic.DirtyFraction
 		}
-		if len(spec.Inputs) > 0 || len(spec.OutputPaths) > 0 {
-			c.Fail("spec.inputs", "and spec.output_paths require spec.exec")
+		if len(spec.Inputs) > 0 || len(spec.OutputPaths) > 0 || spec.Image != "" {
+			c.Fail("spec.inputs", "like spec.image and spec.output_paths, require spec.exec")
 		}
 	case exec != nil:
 		converted.Exec = c.checkExec(exec)
 		converted.StateBytes = cmp.Or(converted.StateBytes, defaultExecStateBytes)
 		converted.MemoryBytes = cmp.Or(converted.MemoryBytes, defaultExecMemoryBytes)
 		converted.Inputs = c.convertInputs(spec.Inputs)
+		if spec.Image != "" {
+			c.CheckIdentifier("spec.image", spec.Image)
+			converted.Inputs = append(converted.Inputs, &ledgerpb.Input{Artifact: spec.Image, Form: ledgerpb.InputForm_INPUT_FORM_IMAGE})
+		}
 		converted.OutputPaths = c.convertOutputPaths(spec.OutputPaths)
 		if size := proto.Size(spec); size > maxSpecBytes {
 			c.Fail("spec", "has %d bytes, and the limit is %d; upload large data as an input", size, maxSpecBytes)
@@ -134,8 +138,14 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 		}
 		c.checkNoNUL("spec.exec.env", name+exec.Env[name])
 	}
+	for _, name := range slices.Sorted(maps.Keys(exec.Secrets)) {
+		if _, isInEnv := exec.Env[name]; isInEnv || name == "" || strings.Contains(name, "=") || strings.HasPrefix(name, "UMBRA_") {
+			c.Fail("spec.exec.secrets", "has the name %.100q; a name is not empty or in env, has no '=' and does not start with UMBRA_", name)
+		}
+		c.checkNoNUL("spec.exec.secrets", name+exec.Secrets[name])
+	}
 	// A copy drops unknown fields, which would make an identical retry differ.
-	return &umbrav1.ExecJob{Command: exec.Command, Env: exec.Env}
+	return &umbrav1.ExecJob{Command: exec.Command, Env: exec.Env, Secrets: exec.Secrets}
 }
 
 func (c *Checker) convertInputs(inputs []*umbrav1.Input) []*ledgerpb.Input {
@@ -223,6 +233,10 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		converted.MaxDuration = toDuration(spec.MaxDuration)
 	}
 	for _, input := range spec.Inputs {
+		if input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE {
+			converted.Image = input.Artifact
+			continue
+		}
 		converted.Inputs = append(converted.Inputs, &umbrav1.Input{Artifact: input.Artifact, Path: input.Path})
 	}
 	if spec.Exec != nil {

@@ -70,7 +70,9 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		ExitCode:           task.ExitCode,
 		Failure:            task.Failure,
 		EnergyWattHours:    (float64(ledger.EstimateWorkDone(task, now)) + float64(task.DiscardedWork)) / microjoulesPerWattHour,
-		TransferredBytes:   task.TransferredBytes,
+		TransferredBytes:   task.TransferredBytes + task.Usage.GetInputBytes(),
+		CpuTime:            toDuration(task.Usage.GetCpuTime()),
+		PeakMemoryBytes:    task.Usage.GetPeakMemoryBytes(),
 	}
 	if move := task.Move; move != nil {
 		converted.Move = &umbrav1.Move{

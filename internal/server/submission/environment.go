@@ -18,8 +18,8 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
 
-// The values of a spec's env are encrypted by the server that takes the request.
-// They are decrypted only in a response to the tenant, and in the schedule of the job's cell.
+// The values of a spec's env and secrets are encrypted by the server that takes the request. They are
+// decrypted in the schedule of the job's cell, and those of env also in a response to the tenant.
 const (
 	// controlPrefix begins the names of the variables that configure Umbra, which are no secret.
 	controlPrefix = "UMBRA_"
@@ -38,6 +38,10 @@ func ReplaceValues(exec *umbrav1.ExecJob, placeholder string) *umbrav1.ExecJob {
 			replaced.Env[name] = placeholder
 		}
 	}
+	replaced.Secrets = maps.Clone(exec.Secrets)
+	for name := range replaced.Secrets {
+		replaced.Secrets[name] = placeholder
+	}
 	return replaced
 }
 
@@ -45,10 +49,10 @@ func ReplaceValues(exec *umbrav1.ExecJob, placeholder string) *umbrav1.ExecJob {
 // leaves them, because a leader of release 0.1.0 would run the job without them.
 func SealEnvironment(v *directory.View, submit *ledgerpb.SubmitCommand) error {
 	spec := submit.Spec
-	if len(spec.Exec.GetEnv()) == 0 || !v.IsUpgraded() {
+	if len(spec.Exec.GetEnv())+len(spec.Exec.GetSecrets()) == 0 || !v.IsUpgraded() {
 		return nil
 	}
-	plaintext, err := proto.MarshalOptions{Deterministic: true}.Marshal(&umbrav1.ExecJob{Env: spec.Exec.Env})
+	plaintext, err := proto.MarshalOptions{Deterministic: true}.Marshal(&umbrav1.ExecJob{Env: spec.Exec.Env, Secrets: spec.Exec.Secrets})
 	if err != nil {
 		return err
 	}
@@ -72,11 +76,11 @@ func OpenEnvironment(v *directory.View, tenant, requestID string, spec *ledgerpb
 	}
 	opened := ledger.CopyMessage(spec)
 	opened.Exec, opened.SealedEnv = ledger.CopyMessage(spec.Exec), nil
-	opened.Exec.Env = values.Env
+	opened.Exec.Env, opened.Exec.Secrets = values.Env, values.Secrets
 	return opened, nil
 }
 
-// matchDecryptedTask handles a submission whose spec shard found to differ from the task'r. The
+// matchDecryptedTask handles a submission whose spec shard found to differ from the task's. The
 // two may differ only in their encryption, if the task precedes the upgrade or the newest key.
 func (r *Router) matchDecryptedTask(ctx context.Context, shard uint32, submit *ledgerpb.SubmitCommand, conflict error) (*ledgerpb.Task, error) {
 	result, err := r.Shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Task{Task: &ledgerpb.TaskKey{Tenant: submit.Tenant, RequestId: submit.RequestId}}})

@@ -3,6 +3,7 @@ package taskfile
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -87,6 +88,9 @@ func Fields() []Field {
 		{"label", []string{"labels"}, Map, "label, as `KEY=VALUE`",
 			func(t *Task, values []string) error { return MergePairs(&t.Spec.Labels, values) }},
 		{"input", []string{"inputs"}, List, "uploaded artifact to mount, as `ARTIFACT` or ARTIFACT=PATH", setInputs},
+		{"image", nil, Scalar, "uploaded OCI image archive to run the job in, as `ARTIFACT` (default: the cell's system directories)",
+			func(t *Task, values []string) error { t.Spec.Image = values[0]; return nil }},
+		{"secret", []string{"secrets"}, List, "`NAME` of a variable of this shell to pass to the job, which nobody else can read", setSecrets},
 		{"output", []string{"outputs", "output-path", "output-paths"}, List, "`path` in the state directory that commits with the job's success",
 			func(t *Task, values []string) error { t.Spec.OutputPaths = values; return nil }},
 		{"env", nil, Map, "environment variable, as `KEY=VALUE`",
@@ -115,6 +119,22 @@ func (t *Task) setTime(target **timestamppb.Timestamp, isRelative *bool, text st
 	}
 	parsedLater, _ := units.ParseTime(text, t.now.Add(time.Second))
 	*target, *isRelative = timestamppb.New(parsed), !parsedLater.Equal(parsed)
+	return nil
+}
+
+// setSecrets reads each value from the environment, so that it is in no file and on no command line.
+func setSecrets(task *Task, names []string) error {
+	task.exec.Secrets = map[string]string{}
+	for _, name := range names {
+		if before, _, hasValue := strings.Cut(name, "="); hasValue {
+			return fmt.Errorf("give only the name %s, and export its value", before)
+		}
+		value, isSet := os.LookupEnv(name)
+		if !isSet {
+			return fmt.Errorf("the environment variable %s is not set", name)
+		}
+		task.exec.Secrets[name] = value
+	}
 	return nil
 }
 

@@ -50,7 +50,7 @@ func (t *Task) Finish() error {
 		t.RequestID = "task-" + strings.ToLower(rand.Text()[:16])
 	}
 	switch hasCommand := len(t.exec.Command) > 0; {
-	case t.isSynthetic && (hasCommand || len(t.exec.Env) > 0):
+	case t.isSynthetic && (hasCommand || len(t.exec.Env)+len(t.exec.Secrets) > 0):
 		return errors.New("a synthetic task takes neither a command nor env")
 	case t.isSynthetic:
 		t.Spec.Driver = &umbrav1.TaskSpec_Synthetic{Synthetic: t.synthetic}

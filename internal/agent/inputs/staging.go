@@ -1,0 +1,142 @@
+package inputs
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+const (
+	maxConcurrentFetches = 8
+	// unpackedName is the directory of an unpacked archive in its cache entry.
+	unpackedName = "files"
+)
+
+// Staging is the inputs of one task on one cell. Only GetReceivedBytes may be called concurrently with another method.
+type Staging struct {
+	cache     *Cache
+	network   Network
+	directory string
+	// entries has an element for each of the spec's inputs, which is nil until that is staged.
+	entries       []*entry
+	receivedBytes atomic.Int64
+}
+
+// NewStaging returns a Staging that fills directory from cache. Both must be on one file system.
+func NewStaging(cache *Cache, network Network, directory string) *Staging {
+	return &Staging{cache: cache, network: network, directory: directory}
+}
+
+// GetReceivedBytes returns the bytes that the cell has fetched for this task.
+func (s *Staging) GetReceivedBytes() int64 { return s.receivedBytes.Load() }
+
+// Stage completes the input directory, and returns the task's image, or nil. It
+// continues an earlier call, so it is cheap once that has succeeded.
+func (s *Staging) Stage(ctx context.Context, task *ledgerpb.Task) (*driver.Image, error) {
+	root, err := createRoot(s.directory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	inputs := task.Spec.Inputs
+	if s.entries == nil {
+		s.entries = make([]*entry, len(inputs))
+	}
+	for first := slices.Index(s.entries, nil); first >= 0; first = slices.Index(s.entries, nil) {
+		sources, err := s.network.LocateInputs(ctx, &agentpb.LocateInputsRequest{
+			Task: &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, FirstIndex: uint32(first),
+		})
+		if err != nil {
+			return nil, err
+		}
+		var fetches errgroup.Group
+		fetches.SetLimit(maxConcurrentFetches)
+		for offset, source := range sources {
+			if index := first + offset; s.entries[index] == nil {
+				fetches.Go(func() error { return s.stageInput(ctx, task, index, source, root) })
+			}
+		}
+		if err := fetches.Wait(); err != nil {
+			return nil, err
+		}
+	}
+	if index := slices.IndexFunc(inputs, isImage); index >= 0 {
+		return readImage(s.entries[index].directory)
+	}
+	return nil, nil
+}
+
+func isImage(input *ledgerpb.Input) bool { return input.Form == ledgerpb.InputForm_INPUT_FORM_IMAGE }
+
+func (s *Staging) stageInput(ctx context.Context, task *ledgerpb.Task, index int, source *agentpb.InputSource, root *os.Root) error {
+	input := task.Spec.Inputs[index]
+	e, contentPath, err := s.acquireInput(ctx, task.Tenant, input, source)
+	if err == nil && !isImage(input) {
+		if err = linkTree(filepath.Join(e.directory, contentPath), root, input.Path); err != nil {
+			e.release()
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("input %q: %w", cmp.Or(input.Artifact, input.Task), err)
+	}
+	s.entries[index] = e
+	return nil
+}
+
+// acquireInput returns the cache entry that holds the input as a job sees it, and its path there.
+func (s *Staging) acquireInput(ctx context.Context, tenant string, input *ledgerpb.Input, source *agentpb.InputSource) (*entry, string, error) {
+	key := computeKey(tenant, source)
+	acquireContent := func() (*entry, error) {
+		return s.cache.acquire(ctx, key, func(e *entry) error {
+			if len(source.ResultTree) == 0 {
+				root, err := createRoot(filepath.Join(e.directory, source.Path))
+				if err != nil {
+					return err
+				}
+				return root.Close()
+			}
+			return s.fetchContent(ctx, e, key, source)
+		})
+	}
+	if input.Form == ledgerpb.InputForm_INPUT_FORM_AS_STORED {
+		e, err := acquireContent()
+		return e, source.Path, err
+	}
+	e, err := s.cache.acquire(ctx, fmt.Sprint(key, input.Form), func(e *entry) error {
+		archive, err := acquireContent()
+		if err != nil {
+			return err
+		}
+		defer archive.release()
+		if err := filetree.Remove(e.directory); err != nil {
+			return err
+		}
+		archivePath, maxBytes := filepath.Join(archive.directory, source.Path), computeUnpackedLimit(input.SizeBytes)
+		if isImage(input) {
+			return markUnusable(ctx, unpackImage(ctx, archivePath, e.directory, maxBytes))
+		}
+		return markUnusable(ctx, unpackArchive(ctx, archivePath, filepath.Join(e.directory, unpackedName), maxBytes))
+	})
+	return e, unpackedName, err
+}
+
+// Release lets the cache evict the task's inputs. The next Stage starts afresh.
+func (s *Staging) Release() {
+	for _, e := range s.entries {
+		if e != nil {
+			e.release()
+		}
+	}
+	s.entries = nil
+}
