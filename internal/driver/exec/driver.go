@@ -9,19 +9,17 @@ import (
 	"maps"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-const (
-	sandboxInputDirectory = "/umbra/inputs"
-	sandboxSocketPath     = "/umbra/job.sock"
-)
+const sandboxInputDirectory = "/umbra/inputs"
 
 // Config holds the operator's settings.
 type Config struct {
@@ -29,10 +27,17 @@ type Config struct {
 	AllowNetwork bool
 	// PrivateDirectories hold what no job may read: the agent's keys and data.
 	PrivateDirectories []string
+	// EngineDirectory holds what process mode keeps across restarts. Empty disables that mode.
+	EngineDirectory string
 }
 
 // Driver implements [driver.Driver].
-type Driver struct{ config Config }
+type Driver struct {
+	config Config
+	// engineErr says why engine is nil.
+	engine    *engine
+	engineErr error
+}
 
 // New runs a trial command in a sandbox. Its error says why this host cannot run
 // exec jobs.
@@ -43,7 +48,17 @@ func New(config Config) (*Driver, error) {
 	if err := sandbox.Probe(config.AllowNetwork); err != nil {
 		return nil, fmt.Errorf("sandbox unavailable: %w", err)
 	}
-	return &Driver{config}, nil
+	d := &Driver{config: config}
+	d.engine, d.engineErr = probeEngine(config)
+	return d, nil
+}
+
+// DescribeEngine returns the engine of process mode, or why this host has none.
+func (d *Driver) DescribeEngine() (*ledgerpb.Engine, error) {
+	if d.engine == nil {
+		return nil, d.engineErr
+	}
+	return d.engine.Engine, nil
 }
 
 // Start implements [driver.Driver].
@@ -55,7 +70,7 @@ func (d *Driver) Start(ctx context.Context, job driver.Job) (driver.Instance, er
 	if err := errors.Join(os.Chmod(job.InputDirectory, 0o755), os.MkdirAll(job.ScratchDirectory, 0o700)); err != nil {
 		return nil, err
 	}
-	started, err := startInstance(ctx, job, d.buildSandboxSpec(job))
+	started, err := d.startInstance(ctx, job)
 	if err != nil {
 		return nil, err // A nil *instance would make a non-nil driver.Instance.
 	}
@@ -67,12 +82,21 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 	variables := map[string]string{
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": sandbox.WorkingDirectory, "LANG": "C.UTF-8",
 	}
+	var rootDirectory string
+	if job.Image != nil {
+		rootDirectory = job.Image.RootDirectory
+		for _, variable := range job.Image.Environment {
+			name, value, _ := strings.Cut(variable, "=")
+			variables[name] = value
+		}
+	}
 	maps.Copy(variables, spec.Exec.Env)
+	maps.Copy(variables, spec.Exec.Secrets)
 	maps.Copy(variables, map[string]string{
 		"PATH":                        path.Dir(sandbox.ExecutablePath) + ":" + variables["PATH"],
 		jobapi.StateDirectoryVariable: sandbox.WorkingDirectory,
 		jobapi.InputDirectoryVariable: sandboxInputDirectory,
-		jobapi.SocketVariable:         sandboxSocketPath,
+		jobapi.SocketVariable:         sandbox.SocketPath,
 		jobapi.EpochVariable:          strconv.FormatUint(job.Task.Epoch, 10),
 	})
 	var environment []string
@@ -80,11 +104,8 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		environment = append(environment, name+"="+variables[name])
 	}
 	return sandbox.Spec{
-		Command: spec.Exec.Command, Environment: environment, StateDirectory: job.StateDirectory,
-		ReadOnlyMounts: map[string]string{
-			sandboxInputDirectory: job.InputDirectory,
-			sandboxSocketPath:     filepath.Join(job.ScratchDirectory, socketName),
-		},
+		Command: spec.Exec.Command, Environment: environment, StateDirectory: job.StateDirectory, RootDirectory: rootDirectory,
+		ReadOnlyMounts: map[string]string{sandboxInputDirectory: job.InputDirectory},
 		StorageBytes:   spec.StateBytes,
 		MemoryBytes:    spec.MemoryBytes,
 		AllowNetwork:   d.config.AllowNetwork,

@@ -31,7 +31,10 @@ import (
 // Inside a sandbox, "umbra" is this test binary.
 func TestMain(m *testing.M) {
 	if filepath.Base(os.Args[0]) != "umbra" {
-		os.Exit(m.Run())
+		engineDirectory = require.Value(os.MkdirTemp("", "engine"))
+		defer os.RemoveAll(engineDirectory)
+		m.Run()
+		return
 	}
 	if err := runJobHelper(os.Args[1], os.Args[2:]); err != nil {
 		fmt.Println(err)
@@ -47,6 +50,13 @@ func runJobHelper(action string, arguments []string) error {
 	switch action {
 	case "stage":
 		return client.StageOutput(context.Background(), arguments[0], os.Stdin)
+	case "epoch":
+		epoch, err := client.GetEpoch(context.Background())
+		fmt.Println(epoch)
+		return err
+	case "splice": // The engine lacks the call.
+		_, err := unix.Vmsplice(1, []unix.Iovec{{}}, 0)
+		return err
 	case "dial":
 		_, err := net.Dial("tcp", arguments[0])
 		return err
@@ -139,12 +149,15 @@ func runWithWakeTimer() error {
 type testJob struct {
 	driver.Job
 	driver.Instance
-	t               *testing.T
+	t               testing.TB
 	exits           chan driver.Exit
 	checkpoints     chan []string
 	checkpointDelay atomic.Int64
 	// checkpointedState is the file "state" as the last checkpoint saw it.
 	checkpointedState atomic.Value
+	// onCheckpoint, if set, is called during the pause of each requested checkpoint.
+	onCheckpoint            func()
+	allowsInconsistentCalls atomic.Bool
 }
 
 func (j *testJob) NotifyExit(exit driver.Exit) { j.exits <- exit }
@@ -157,8 +170,11 @@ func (j *testJob) RequestCheckpoint(context.Context) error {
 	time.Sleep(time.Duration(j.checkpointDelay.Load()))
 	names := j.pause()
 	j.checkpointedState.Store(j.readState("state"))
+	if j.onCheckpoint != nil {
+		j.onCheckpoint()
+	}
 	j.checkpoints <- names
-	if !j.isConsistent() {
+	if !j.isConsistent() && !j.allowsInconsistentCalls.Load() {
 		j.t.Error("the state is not consistent during a checkpoint request")
 	}
 	j.Resume()
@@ -180,7 +196,7 @@ func (j *testJob) pause() (names []string) {
 }
 
 func (j *testJob) readLog(stream string) string {
-	content, _ := os.ReadFile(filepath.Join(j.ResultDirectory, driver.LogDirectoryName, stream+".3.0"))
+	content, _ := os.ReadFile(filepath.Join(j.ResultDirectory, driver.LogDirectoryName, fmt.Sprintf("%s.%d.0", stream, j.Task.Epoch)))
 	return string(content)
 }
 
@@ -200,6 +216,12 @@ func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *
 	t.Helper()
 	d, err := New(Config{})
 	sandboxtest.SkipIfUnavailable(t, err)
+	j := newTestJob(t, &ledgerpb.Task{Spec: newLedgerSpec(script, options...), Epoch: 3})
+	j.start(d)
+	return j
+}
+
+func newLedgerSpec(script string, options ...func(*ledgerpb.Spec)) *ledgerpb.Spec {
 	spec := &ledgerpb.Spec{
 		StateBytes: 64 << 20, MemoryBytes: 1 << 30,
 		Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}, Env: map[string]string{"GREETING": "hello"}},
@@ -207,17 +229,26 @@ func startScript(t *testing.T, script string, options ...func(*ledgerpb.Spec)) *
 	for _, option := range options {
 		option(spec)
 	}
+	return spec
+}
+
+func newTestJob(t testing.TB, task *ledgerpb.Task) *testJob {
 	j := &testJob{t: t, exits: make(chan driver.Exit, 1), checkpoints: make(chan []string, 10)}
 	j.Job = driver.Job{
-		Task: &ledgerpb.Task{Spec: spec, Epoch: 3}, Host: j,
+		Task: task, Host: j,
 		StateDirectory: t.TempDir(), ResultDirectory: t.TempDir(), InputDirectory: t.TempDir(), ScratchDirectory: t.TempDir(),
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(j.InputDirectory, "input"), []byte("data"), 0o644))
-	j.Instance, err = d.Start(t.Context(), j.Job)
-	require.NoError(t, err)
-	t.Cleanup(j.Stop)
-	j.SetPowerShare(1)
 	return j
+}
+
+func (j *testJob) start(d *Driver) {
+	j.t.Helper()
+	var err error
+	j.Instance, err = d.Start(j.t.Context(), j.Job)
+	require.NoError(j.t, err)
+	j.t.Cleanup(j.Stop)
+	j.SetPowerShare(1)
 }
 
 func TestJobGetsItsEnvironmentInputsAndLogs(t *testing.T) {

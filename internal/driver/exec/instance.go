@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 const (
@@ -34,9 +35,14 @@ type instance struct {
 	sandbox *sandbox.Sandbox
 	logs    []*logPipe
 	outputs *outputSet
-	socket  *socketServer
 	gate    pauseGate
 	points  *consistentPoints
+	// workingDirectory is on the host.
+	workingDirectory string
+	// process is nil without the engine.
+	process *processMode
+	// stopRequests waits for the job's requests in progress.
+	stopRequests func()
 	// hasExhaustionError is set once a call of the job has failed because the agent lacked a resource.
 	hasExhaustionError atomic.Bool
 	// isSignalled is set once the job has got its stop signal. It may then exit
@@ -51,7 +57,7 @@ type instance struct {
 	finished chan struct{}
 }
 
-func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *instance, err error) {
+func (d *Driver) startInstance(ctx context.Context, job driver.Job) (_ *instance, err error) {
 	i := &instance{job: job, finished: make(chan struct{})}
 	i.ctx, i.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	defer func() {
@@ -60,6 +66,16 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 			i.releaseResources()
 		}
 	}()
+	spec := d.buildSandboxSpec(job)
+	var imageErr error
+	i.process, imageErr = d.prepareProcessMode(job, &spec)
+	if errors.Is(imageErr, errImageRejected) {
+		// The instance ends before its command starts, and reports why like any other.
+		spec.Engine, spec.Executable = nil, ""
+	} else if imageErr != nil {
+		return nil, imageErr
+	}
+	i.workingDirectory = spec.StateDirectory
 	i.outputs, err = openOutputSet(job, spec.StorageBytes)
 	if err != nil {
 		return nil, err
@@ -80,26 +96,60 @@ func startInstance(ctx context.Context, job driver.Job, spec sandbox.Spec) (_ *i
 		defer pipe.writeEnd.Close()
 		i.logs = append(i.logs, pipe)
 	}
-	if job.Task.Checkpoint.GetIsStateAbandoned() {
+	if fault := job.Task.EngineFault; fault != nil && (fault.LeavesEngine || job.Task.Checkpoint.GetIsStateAbandoned()) {
+		i.logs[1].writeNotice("umbra: " + fault.Reason + "\n")
+	} else if job.Task.Checkpoint.GetIsStateAbandoned() {
 		i.logs[1].writeNotice(fallbackNotice)
 	}
-	i.socket, err = startSocketServer(i)
-	if err != nil {
+	if err := i.startSandbox(ctx, spec); err != nil {
 		return nil, err
 	}
-	i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", driver.ErrHostFault, err) // Nothing of the job has run yet.
-	}
-	i.points.applyShare = i.sandbox.SetShare
 	go i.awaitExit()
+	if imageErr != nil {
+		i.killWithExit(newEngineExit(&ledgerpb.EngineFault{Reason: imageErr.Error(), IsRestoreFailure: true}))
+	} else if i.process != nil {
+		go i.guardDeadline()
+	}
 	return i, nil
+}
+
+// startSandbox sets sandbox, and stopRequests unless it fails first.
+func (i *instance) startSandbox(ctx context.Context, spec sandbox.Spec) (err error) {
+	var mailboxDirectory *os.Root
+	var notifications *os.File
+	if spec.Engine == nil {
+		i.stopRequests, err = i.serveSocket(&spec)
+	} else {
+		var openErr error
+		mailboxDirectory, openErr = os.OpenRoot(spec.Engine.MailboxDirectory)
+		notifications, spec.Engine.Notifications, err = os.Pipe()
+		defer spec.Engine.Notifications.Close()
+		err = errors.Join(err, openErr)
+	}
+	if err == nil {
+		i.sandbox, err = sandbox.Start(ctx, spec, i.logs[0].writeEnd, i.logs[1].writeEnd)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", driver.ErrHostFault, err) // Nothing of the job has run yet.
+	}
+	i.points.applyShare = i.applyShare
+	if spec.Engine != nil {
+		i.stopRequests = i.serveMailbox(mailboxDirectory, notifications)
+	}
+	return nil
+}
+
+func (i *instance) applyShare(share float64) {
+	if i.process != nil {
+		i.process.recordShare(share)
+	}
+	i.sandbox.SetShare(share)
 }
 
 // releaseResources waits for the last writes to the result directory.
 func (i *instance) releaseResources() {
-	if i.socket != nil {
-		i.socket.close()
+	if i.stopRequests != nil {
+		i.stopRequests()
 	}
 	for _, pipe := range i.logs {
 		pipe.close()
@@ -111,17 +161,20 @@ func (i *instance) awaitExit() {
 	ended := i.sandbox.Wait()
 	i.releaseResources()
 	exit := driver.Exit{Code: int32(ended.Code), Failure: ended.Failure}
+	engineFault := i.findEngineFault(ended)
 	var err error
 	switch forced := i.forcedExit.Load(); {
 	case forced != nil:
 		exit = *forced
+	case engineFault != nil:
+		exit = newEngineExit(engineFault)
 	case ended.IsHostFault:
 		exit.Interrupted = true
 	case i.isSignalled.Load() && exit.Failure == "":
 		_ = i.job.Host.RequestCheckpoint(i.ctx) // fails only once the instance is stopped
 		exit = driver.Exit{Interrupted: true}
 	case exit == driver.Exit{}:
-		err = i.outputs.spoolDeclared(i.ctx, i.job.StateDirectory, i.job.Task.Spec.OutputPaths)
+		err = i.outputs.spoolDeclared(i.ctx, i.workingDirectory, i.job.Task.Spec.OutputPaths)
 	case exit.Failure == "" && i.hasExhaustionError.Load():
 		exit = driver.Exit{Interrupted: true}
 	default:
@@ -173,10 +226,14 @@ func (i *instance) Pause(ctx context.Context, _ int64) ([]*umbrav1.Output, error
 	if err := i.sandbox.Pause(ctx); err != nil {
 		return nil, err
 	}
+	if i.process != nil {
+		i.points.recordImage(i.saveImage(ctx))
+	} else {
+		i.points.recordPause(i.hasFailed())
+	}
 	for _, pipe := range i.logs {
 		pipe.drain()
 	}
-	i.points.recordPause(i.hasFailed())
 	// The state may record a finished PUT as done, so no checkpoint holds one without the other.
 	if i.IsStateConsistent() {
 		if err := i.outputs.stageSpooled(false); err != nil {

@@ -66,10 +66,12 @@ type spooledOutput struct {
 	isDeclared bool
 }
 
+func computeOutputQuota(stateBytes int64) int64 { return max(stateBytes, minOutputQuota) }
+
 func openOutputSet(job driver.Job, stateBytes int64) (*outputSet, error) {
 	s := &outputSet{
 		directory:      filepath.Join(job.ResultDirectory, driver.OutputDirectoryName),
-		spoolDirectory: job.ScratchDirectory, quotaBytes: max(stateBytes, minOutputQuota),
+		spoolDirectory: job.ScratchDirectory, quotaBytes: computeOutputQuota(stateBytes),
 	}
 	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return nil, err
@@ -234,6 +236,13 @@ func (s *outputSet) checkLimits(addedCount int, addedBytes int64) error {
 		return fmt.Errorf("%w: more than %d outputs", errOutputLimit, maxOutputCount)
 	}
 	return nil
+}
+
+// isEmpty reports whether no output is staged or committed.
+func (s *outputSet) isEmpty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.totalCount == 0
 }
 
 func (s *outputSet) takeStaged() []*umbrav1.Output {

@@ -34,9 +34,9 @@ type consistentPoints struct {
 
 func loadConsistentPoints(job driver.Job) (*consistentPoints, error) {
 	p := &consistentPoints{}
-	switch mode := ledger.GetCheckpointMode(job.Task.Spec); mode {
+	switch mode := ledger.GetPresentMode(job.Task); mode {
 	case umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC:
-	case umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT:
+	case umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS:
 		p.isExplicit = true
 	case umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED:
 		return p, p.inferLegacyMode(job)
@@ -51,6 +51,18 @@ func (p *consistentPoints) setShare(share float64) {
 	defer p.mutex.Unlock()
 	p.share = share
 	p.updateShare()
+}
+
+func (p *consistentPoints) reapplyShare() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.updateShare()
+}
+
+func (p *consistentPoints) isInRequest() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.requestCount > 0
 }
 
 func (p *consistentPoints) updateShare() {
@@ -88,6 +100,13 @@ func (p *consistentPoints) recordPause(hasFailed bool) {
 	defer p.mutex.Unlock()
 	p.wasRestarting = p.isExplicit && p.hasImplicitState
 	p.wasConsistent = !p.wasRestarting && (p.requestCount > 0 || !p.isExplicit && !hasFailed)
+}
+
+// recordImage replaces recordPause in process mode, where any state with an image is consistent.
+func (p *consistentPoints) recordImage(isSaved bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.wasConsistent = isSaved
 }
 
 func (p *consistentPoints) isConsistent() bool {

@@ -4,32 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strconv"
 	"strings"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/jobapi"
+	"github.com/kobalt-orbital/umbra/internal/driver/mailbox"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
 )
 
-const (
-	socketName = "job.sock"
-	// These bound what a job can make its agent allocate.
-	maxSocketConnections = 32
-	maxHeaderBytes       = 8 << 10
-)
+const socketName = "job.sock"
 
-// socketServer serves the protocol of package jobapi to one instance.
-type socketServer struct {
-	instance *instance
-	server   *http.Server
-	cancel   context.CancelFunc
-}
-
-func startSocketServer(i *instance) (*socketServer, error) {
+// serveSocket adds a socket with the protocol of package jobapi to spec. stop waits
+// for the requests in progress, and may be called once the job's processes are gone.
+func (i *instance) serveSocket(spec *sandbox.Spec) (stop func(), err error) {
 	directory, err := os.Open(i.job.ScratchDirectory)
 	if err != nil {
 		return nil, err
@@ -46,31 +39,49 @@ func startSocketServer(i *instance) (*socketServer, error) {
 	if err := os.Chmod(path, 0o666); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	spec.ReadOnlyMounts[sandbox.SocketPath] = filepath.Join(i.job.ScratchDirectory, socketName)
 	ctx, cancel := context.WithCancel(i.ctx)
-	s := &socketServer{instance: i, cancel: cancel}
-	s.server = &http.Server{Handler: s, MaxHeaderBytes: maxHeaderBytes, BaseContext: func(net.Listener) context.Context { return ctx }}
-	go func() { _ = s.server.Serve(netutil.LimitListener(listener, maxSocketConnections)) }() // ends on close
-	return s, nil
+	server := &http.Server{Handler: i, BaseContext: func(net.Listener) context.Context { return ctx }}
+	go jobapi.Serve(server, listener)
+	return func() {
+		cancel()
+		_ = server.Shutdown(context.Background()) // fails only if the listener is closed
+	}, nil
 }
 
-// close waits for the requests in progress. The job's processes must be gone.
-func (s *socketServer) close() {
-	s.cancel()
-	_ = s.server.Shutdown(context.Background()) // fails only if the listener is closed
+// serveMailbox is serveSocket for a job under the engine, which must have been started with the other end of notifications.
+func (i *instance) serveMailbox(directory *os.Root, notifications *os.File) (stop func()) {
+	server := &mailbox.Server{Directory: directory, Answer: i.answerRequest, RunUnpaused: i.gate.runUnpaused}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer directory.Close()
+		defer notifications.Close()
+		server.Serve(i.ctx, notifications)
+	}()
+	return func() { <-done }
 }
 
-func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	i, ctx := s.instance, request.Context()
-	name, isOutput := strings.CutPrefix(request.URL.Path, jobapi.OutputPrefix)
+func (i *instance) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	status, text := i.answerRequest(request.Context(), request.Method, request.URL.Path, request.Body)
+	response.WriteHeader(status)
+	_, _ = io.WriteString(response, text) // fails only if the caller has gone
+}
+
+func (i *instance) answerRequest(ctx context.Context, method, path string, body io.Reader) (status int, response string) {
+	name, isOutput := strings.CutPrefix(path, jobapi.OutputPrefix)
 	var err error
 	switch {
-	case request.Method == http.MethodPost && request.URL.Path == jobapi.CheckpointPath:
+	case method == http.MethodGet && path == jobapi.EpochPath:
+		return http.StatusOK, strconv.FormatUint(i.job.Task.Epoch, 10) + "\n"
+	case method == http.MethodPost && path == jobapi.CheckpointPath && i.process != nil:
+		err = i.commitImage(ctx)
+	case method == http.MethodPost && path == jobapi.CheckpointPath:
 		err = i.commitCheckpoint(ctx)
-	case request.Method == http.MethodPut && isOutput:
-		err = i.outputs.spoolOutput(ctx, name, request.Body, false)
+	case method == http.MethodPut && isOutput:
+		err = i.outputs.spoolOutput(ctx, name, body, false)
 	default:
-		http.Error(response, "expected POST /checkpoint or PUT /outputs/NAME", http.StatusNotFound)
-		return
+		return http.StatusNotFound, "expected POST /checkpoint, PUT /outputs/NAME or GET /epoch\n"
 	}
 	if i.ctx.Err() != nil {
 		i.sandbox.Wait() // The job must not act on an error that its stop has caused.
@@ -79,10 +90,9 @@ func (s *socketServer) ServeHTTP(response http.ResponseWriter, request *http.Req
 		i.hasExhaustionError.Store(true)
 	}
 	if err != nil {
-		http.Error(response, err.Error(), selectStatus(err))
-		return
+		return selectStatus(err), err.Error() + "\n"
 	}
-	response.WriteHeader(http.StatusNoContent)
+	return http.StatusNoContent, ""
 }
 
 func selectStatus(err error) int {

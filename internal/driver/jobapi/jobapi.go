@@ -3,8 +3,9 @@
 //
 //	PUT  /outputs/NAME   stages the request body as an output
 //	POST /checkpoint     returns once the state and the staged outputs are committed
+//	GET  /epoch          returns the present epoch in decimal, with status 200
 //
-// Success is status 204. Any other response has an error message as its body.
+// Success is otherwise status 204. Any other response has an error message as its body.
 package jobapi
 
 import (
@@ -16,7 +17,10 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
+
+	"golang.org/x/net/netutil"
 )
 
 // The environment of a job.
@@ -31,7 +35,20 @@ const (
 const (
 	CheckpointPath = "/checkpoint"
 	OutputPrefix   = "/outputs/"
+	EpochPath      = "/epoch"
 )
+
+// These bound what a job can make its server allocate.
+const (
+	maxConnectionCount = 32
+	maxHeaderBytes     = 8 << 10
+)
+
+// Serve runs server on a job's socket, until it is shut down.
+func Serve(server *http.Server, listener net.Listener) {
+	server.MaxHeaderBytes = maxHeaderBytes
+	_ = server.Serve(netutil.LimitListener(listener, maxConnectionCount))
+}
 
 // ErrOutputConflict means that the job already has an output with this name and
 // other content. The earlier one stands. Its HTTP status is 409.
@@ -55,30 +72,42 @@ func NewClient() (*Client, error) {
 // StageOutput stages content as an output, which the next Checkpoint or success commits.
 // Staging the same name and content again has no effect.
 func (c *Client) StageOutput(ctx context.Context, name string, content io.Reader) error {
-	return c.sendRequest(ctx, http.MethodPut, OutputPrefix+url.PathEscape(name), content)
+	_, err := c.sendRequest(ctx, http.MethodPut, OutputPrefix+url.PathEscape(name), content)
+	return err
 }
 
 // Checkpoint returns once the state directory and every staged output are committed.
 func (c *Client) Checkpoint(ctx context.Context) error {
-	return c.sendRequest(ctx, http.MethodPost, CheckpointPath, nil)
+	_, err := c.sendRequest(ctx, http.MethodPost, CheckpointPath, nil)
+	return err
 }
 
-func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) error {
+// GetEpoch returns the present epoch. EpochVariable keeps its first value in a process that was restored.
+func (c *Client) GetEpoch(ctx context.Context) (uint64, error) {
+	text, err := c.sendRequest(ctx, http.MethodGet, EpochPath, nil)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(text, 10, 64)
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, path string, body io.Reader) (string, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "http://umbra"+path, body)
 	if err != nil {
-		return err
+		return "", err
 	}
 	response, err := c.http.Do(request)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	text := strings.TrimSpace(string(content))
 	switch response.StatusCode {
-	case http.StatusNoContent:
-		return nil
+	case http.StatusOK, http.StatusNoContent:
+		return text, err
 	case http.StatusConflict:
-		return ErrOutputConflict
+		return "", ErrOutputConflict
 	}
-	message, err := io.ReadAll(response.Body)
-	return errors.Join(errors.New(strings.TrimSpace(string(message))), err)
+	return "", errors.Join(errors.New(text), err)
 }

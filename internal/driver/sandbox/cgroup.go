@@ -14,8 +14,8 @@ import (
 
 const (
 	cgroupMountPoint = "/sys/fs/cgroup"
-	// cgroupMarginBytes is for the supervisor, and for the kernel's memory on behalf of the job.
-	cgroupMarginBytes = 64 << 20
+	// supervisorMarginBytes is for the supervisor, and for the kernel's memory on behalf of the job.
+	supervisorMarginBytes = 64 << 20
 )
 
 // claimCgroup returns the directory in which each sandbox gets a cgroup. That is
@@ -64,7 +64,7 @@ type cgroup struct {
 }
 
 // createCgroup returns nil if the process has no delegated cgroup.
-func createCgroup(memoryBytes int64) (*cgroup, error) {
+func createCgroup(memoryBytes, marginBytes int64) (*cgroup, error) {
 	if CheckCgroups() != nil {
 		return nil, nil
 	}
@@ -76,7 +76,7 @@ func createCgroup(memoryBytes int64) (*cgroup, error) {
 	_ = writeControlFile(path+"/memory.swap.max", "0") // A kernel without swap lacks the file.
 	c := &cgroup{memoryBytes: memoryBytes}
 	err = errors.Join(writeControlFile(path+"/memory.oom.group", "1"),
-		writeControlFile(path+"/memory.max", strconv.FormatInt(memoryBytes+cgroupMarginBytes, 10)))
+		writeControlFile(path+"/memory.max", strconv.FormatInt(memoryBytes+marginBytes, 10)))
 	if err == nil {
 		c.directory, err = os.Open(path)
 	}
@@ -95,7 +95,7 @@ func (c *cgroup) findViolation() *Exit {
 	if text := string(events); text == "" || strings.Contains(text, "\noom 0\n") || strings.Contains(text, "\noom_kill 0\n") {
 		return nil
 	}
-	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", c.memoryBytes)}
+	return &Exit{Code: killedCode, Failure: fmt.Sprintf("the kernel killed the job for exceeding its memory_bytes=%d", c.memoryBytes), IsOverMemory: true}
 }
 
 // remove deletes a cgroup whose processes are gone.

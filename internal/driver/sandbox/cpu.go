@@ -56,15 +56,20 @@ func (m *cpuMeter) measure() (threadCount int) {
 	sample := map[processKey]processTimes{{id: 1}: {children: time.Duration(reaped.Utime.Nano() + reaped.Stime.Nano())}}
 	// Every childTime is read before any clock, so no process is both in the sample and in its parent's times.
 	for _, p := range listJobProcesses() {
-		const schedulerClock = 2 // as clock_getcpuclockid(3) encodes it
-		var own unix.Timespec
-		if unix.ClockGettime(^int32(p.id)<<3|schedulerClock, &own) == nil {
-			sample[processKey{p.id, p.startTime}] = processTimes{time.Duration(own.Nano()), p.childTime}
+		if own, err := readProcessClock(p.id); err == nil {
+			sample[processKey{p.id, p.startTime}] = processTimes{own, p.childTime}
 			threadCount += p.threadCount
 		}
 	}
 	m.addSample(sample)
 	return threadCount
+}
+
+func readProcessClock(processID int) (time.Duration, error) {
+	const schedulerClock = 2 // as clock_getcpuclockid(3) encodes it
+	var used unix.Timespec
+	err := unix.ClockGettime(^int32(processID)<<3|schedulerClock, &used)
+	return time.Duration(used.Nano()), err
 }
 
 // cpuBudget is a token bucket of CPU time that holds one throttlePeriod of its rate.

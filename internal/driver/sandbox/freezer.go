@@ -65,6 +65,8 @@ func (f *freezer) freeze() error {
 	return nil
 }
 
+func (f *freezer) getStatus() (isRequested, isQuiescent bool) { return f.isFrozen, f.isQuiescent }
+
 // thaw resumes the stopped threads. recordStop resumes those that have yet to stop.
 func (f *freezer) thaw() {
 	for threadID, signal := range f.pendingSignals {

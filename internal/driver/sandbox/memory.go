@@ -46,8 +46,12 @@ func (m *memoryMeter) measure() int64 {
 		privateBytes, m.measuredAt = sumProportionalSizes(processes), time.Now()
 	}
 	byteCount += privateBytes
-	m.peakBytes.Store(max(m.peakBytes.Load(), byteCount))
+	m.recordPeak(byteCount)
 	return byteCount
+}
+
+func (m *memoryMeter) recordPeak(byteCount int64) {
+	m.peakBytes.Store(max(m.peakBytes.Load(), byteCount))
 }
 
 func sumProportionalSizes(processes []process) (byteCount int64) {

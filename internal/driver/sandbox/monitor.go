@@ -12,6 +12,8 @@ const (
 	// takes at most one part in its cost ratio of a core.
 	memoryCheckCostRatio  = 3
 	storageCheckCostRatio = 20
+	// mailboxMarginBytes leaves it to the agent to refuse one request that is too large.
+	mailboxMarginBytes = 1 << 20
 )
 
 // recheck asks the supervisor to repeat a failed check while the job is stopped. A measurement
@@ -73,10 +75,28 @@ func waitForStorageCheck(maxDelay time.Duration, freeBytes int64, measureFreeByt
 }
 
 func (s *supervisor) checkMemory() *Exit {
-	return compareUsage("memory_bytes", s.memory.measure(), s.setup.MemoryBytes)
+	var usedBytes int64
+	if s.engine != nil {
+		usedBytes = s.engine.measureMemory()
+		s.memory.recordPeak(usedBytes)
+	} else {
+		usedBytes = s.memory.measure()
+	}
+	exit := compareUsage("memory_bytes", usedBytes, s.setup.MemoryBytes)
+	if exit != nil {
+		exit.IsOverMemory = true
+	}
+	return exit
 }
 
 func (s *supervisor) checkStorage() *Exit {
+	if s.engine != nil {
+		var sum storageSum
+		sum.addTree(mailboxDirectory, nil)
+		if exit := compareUsage("limit on outputs in transit", sum.getTotal(), s.setup.Engine.MaxBodyBytes+mailboxMarginBytes); exit != nil {
+			return exit
+		}
+	}
 	return compareUsage("state_bytes", s.storage.measure(), s.setup.StorageBytes)
 }
 

@@ -3,12 +3,9 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -23,11 +20,26 @@ const stagingRoot = "/tmp"
 // setUpNamespaces turns the supervisor's namespaces into the job's environment.
 func setUpNamespaces(config setup) error {
 	unix.Umask(0o022)
-	if err := changeOwner(config.StateDirectory, config.OwnerID); err != nil {
+	entries, err := listRootEntries(config.Spec)
+	if err != nil {
 		return err
 	}
-	if err := enterNewRoot(config); err != nil {
+	for _, entry := range entries {
+		if !entry.isWritable {
+			continue
+		}
+		if err := changeOwner(entry.source, config.OwnerID); err != nil {
+			return err
+		}
+	}
+	if err := enterNewRoot(config.Spec, entries); err != nil {
 		return err
+	}
+	// The job's own user namespace is the only one, so it cannot gain capabilities. An engine
+	// nests another in it, and has a process and a few threads for each process of the job.
+	namespaceCount, threadCount := "1", uint64(maxThreadCount)
+	if config.Engine != nil {
+		namespaceCount, threadCount = "3", 4*maxThreadCount
 	}
 	if !config.AllowNetwork {
 		if err := enableLoopback(); err != nil {
@@ -38,11 +50,10 @@ func setUpNamespaces(config setup) error {
 		// Whatever the agent inherited, such as an open directory, would lead outside.
 		os.NewSyscallError("close_range", unix.CloseRange(controlDescriptor, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC)),
 		os.NewSyscallError("sethostname", unix.Sethostname([]byte("umbra"))),
-		// The job's own user namespace is the only one, so it cannot gain capabilities.
-		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte("1"), 0),
+		os.WriteFile("/proc/sys/user/max_user_namespaces", []byte(namespaceCount), 0),
 		// Under memory pressure, the kernel kills a job before the agent.
 		os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0),
-		lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount),
+		lowerLimit(unix.RLIMIT_NPROC, threadCount, threadCount),
 		lowerLimit(unix.RLIMIT_CORE, 0, 0),
 		// With these, the job cannot leave the scheduling policy that it starts with.
 		lowerLimit(unix.RLIMIT_NICE, 0, 0),
@@ -75,46 +86,18 @@ func changeOwner(directory string, ownerID int) error {
 	})
 }
 
-// listHostPaths returns what the job sees of the host, if the host has it.
-func listHostPaths(allowNetwork bool) []string {
-	paths := []string{
-		"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64",
-		"/etc/alternatives", "/etc/ld.so.cache", "/etc/ssl/certs",
-		"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom",
-	}
-	if allowNetwork {
-		paths = append(paths, "/etc/resolv.conf")
-	}
-	return paths
-}
-
-// IsVisible reports whether path, which need not exist, is in a part of the host
-// that every sandbox can read.
-func IsVisible(path string) bool {
-	resolved, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return filepath.Dir(path) != path && IsVisible(filepath.Dir(path))
-	}
-	resolved, _ = filepath.Abs(resolved) // fails only without a working directory
-	return slices.ContainsFunc(listHostPaths(true), func(visible string) bool { return strings.HasPrefix(resolved+"/", visible+"/") })
-}
-
-func enterNewRoot(config setup) error {
+func enterNewRoot(spec Spec, entries map[string]rootEntry) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
-	sources := map[string]string{WorkingDirectory: config.StateDirectory, ExecutablePath: config.Executable}
-	maps.Copy(sources, config.ReadOnlyMounts)
-	for _, path := range listHostPaths(config.AllowNetwork) {
-		if _, err := os.Stat(path); err == nil {
-			sources[path] = path
-		}
-	}
 	mounts := map[string]*os.File{}
-	for target, source := range sources {
-		mount, err := cloneMount(source, target != WorkingDirectory)
+	for target, entry := range entries {
+		if entry.isSymlink {
+			continue
+		}
+		mount, err := cloneMount(entry.source, !entry.isWritable)
 		if err != nil {
-			return fmt.Errorf("mount %s: %w", source, err)
+			return fmt.Errorf("mount %s: %w", entry.source, err)
 		}
 		defer mount.Close()
 		mounts[target] = mount
@@ -125,13 +108,19 @@ func enterNewRoot(config setup) error {
 	if err := os.Chdir(stagingRoot); err != nil {
 		return err
 	}
-	for target, mount := range mounts {
-		if err := attachMount(mount, "."+target); err != nil {
+	if err := populateRoot(spec); err != nil {
+		return err
+	}
+	for target, entry := range entries {
+		var err error
+		if entry.isSymlink {
+			err = os.Symlink(entry.source, "."+target)
+		} else {
+			err = attachMount(mounts[target], "."+target)
+		}
+		if err != nil {
 			return fmt.Errorf("mount %s: %w", target, err)
 		}
-	}
-	if err := populateRoot(config.MemoryBytes); err != nil {
-		return err
 	}
 	// With both arguments ".", the old root ends up on top of the new one.
 	if err := unix.PivotRoot(".", "."); err != nil {
@@ -181,25 +170,6 @@ func mountFileSystem(kind, target, options string) error {
 		return fmt.Errorf("mount %s on %s: %w", kind, target, err)
 	}
 	return nil
-}
-
-// populateRoot creates, in the current directory, what is not from the host.
-func populateRoot(memoryBytes int64) error {
-	return errors.Join(
-		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
-		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
-		// An inode takes about 1 KiB of kernel memory.
-		mountFileSystem("tmpfs", "."+temporaryDirectory, fmt.Sprintf("mode=1777,size=%d,nr_inodes=%d", memoryBytes, 16+memoryBytes/4096)),
-		os.Symlink(temporaryDirectory, "dev/shm"),
-		os.Symlink("/proc/self/fd", "dev/fd"),
-		os.Symlink("/proc/self/fd/0", "dev/stdin"),
-		os.Symlink("/proc/self/fd/1", "dev/stdout"),
-		os.Symlink("/proc/self/fd/2", "dev/stderr"),
-		os.MkdirAll("etc", 0o755),
-		os.WriteFile("etc/passwd", fmt.Appendf(nil, "job:x:%d:%d::%s:/bin/sh\n", jobID, jobID, WorkingDirectory), 0o644),
-		os.WriteFile("etc/group", fmt.Appendf(nil, "job:x:%d:\n", jobID), 0o644),
-		os.WriteFile("etc/hosts", []byte("127.0.0.1 localhost umbra\n"), 0o644),
-	)
 }
 
 func enableLoopback() error {

@@ -195,6 +195,8 @@ type openFile struct {
 	status                unix.Statx_t
 }
 
+func (f *openFile) getLink() string { return f.directory + "/fd/" + strconv.Itoa(f.descriptor) }
+
 func (f *openFile) hasType(fileType uint16) bool { return f.status.Mode&unix.S_IFMT == fileType }
 
 // iterateOpenFiles yields one descriptor for each file that the processes have open.
@@ -205,7 +207,7 @@ func iterateOpenFiles(processes []process) iter.Seq[*openFile] {
 			directory := p.findLiveDirectory()
 			for _, descriptor := range listNumbers(directory + "/fd") {
 				file := openFile{processID: p.id, descriptor: descriptor, directory: directory}
-				if unix.Statx(unix.AT_FDCWD, directory+"/fd/"+strconv.Itoa(descriptor), 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file.status) != nil {
+				if unix.Statx(unix.AT_FDCWD, file.getLink(), 0, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &file.status) != nil {
 					continue
 				}
 				if key := [2]uint64{file.status.Mnt_id, file.status.Ino}; !seen[key] {

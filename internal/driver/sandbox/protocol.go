@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,8 +15,15 @@ const (
 	WorkingDirectory = "/umbra/state"
 	// ExecutablePath is the binary that started the sandbox.
 	ExecutablePath = "/umbra/bin/umbra"
+	// SocketPath is the socket of package jobapi.
+	SocketPath = "/umbra/job.sock"
 
 	temporaryDirectory = "/tmp"
+	// With an engine, SocketPath links to guestSocketPath, whose requests pass through mailboxDirectory.
+	guestSocketPath  = "/dev/job.sock"
+	mailboxDirectory = "/umbra/mailbox"
+	// libraryDirectory is the directory of Engine.Loader.
+	libraryDirectory = "/umbra/lib"
 )
 
 const (
@@ -38,13 +46,18 @@ const (
 	maxThreadCount = MaxProcessCount + 64
 )
 
-// Spec describes a sandbox. It is the first JSON message on the control socket.
+// ExitFileName appears in Engine.MailboxDirectory once the command has ended.
+const ExitFileName = "exit"
+
+// Spec describes a sandbox, with or without an engine. It is the first JSON message on the control socket.
 type Spec struct {
 	// Command is looked up in the PATH of Environment, inside the sandbox.
 	Command     []string
 	Environment []string
 	// StateDirectory is mounted at WorkingDirectory.
 	StateDirectory string
+	// RootDirectory, if set, replaces the host's system directories. It is mounted read-only.
+	RootDirectory string
 	// ReadOnlyMounts maps paths in the sandbox to files or directories of the host.
 	ReadOnlyMounts map[string]string
 	// StorageBytes bounds the data in StateDirectory.
@@ -53,15 +66,32 @@ type Spec struct {
 	MemoryBytes int64
 	// AllowNetwork shares the host's network. Otherwise there is only loopback.
 	AllowNetwork bool
+	// Executable is mounted at ExecutablePath. It defaults to the caller's.
+	Executable string
+	// Engine, if set, runs the command under gVisor, which can save its processes.
+	Engine *Engine
 	// GetLeaseExpiry returns the time at which the supervisor suspends the job by itself:
 	// a caller that has stalled can neither enforce a limit nor stop a fenced job.
 	GetLeaseExpiry func() time.Time `json:"-"`
 }
 
+// Engine describes the gVisor instance of a sandbox.
+type Engine struct {
+	// Path is that of runsc.
+	Path string
+	// ImageDirectory, if set, holds the files of an image, from which the job continues. They are deleted once it does.
+	ImageDirectory string
+	// MailboxDirectory, Notifications and MaxBodyBytes are those of the mailbox.Proxy that serves SocketPath.
+	MailboxDirectory string
+	Notifications    *os.File `json:"-"`
+	MaxBodyBytes     int64
+	// Start sets Loader to the host's dynamic loader if the executable needs it, since Spec.RootDirectory may lack one.
+	Loader string
+}
+
 // setup is Spec with what the supervisor cannot determine by itself.
 type setup struct {
 	Spec
-	Executable string
 	// OwnerID is the job's user and group ID in the supervisor's namespace.
 	OwnerID int
 }
@@ -105,4 +135,10 @@ type Exit struct {
 	Failure string
 	// IsHostFault is set if the host, and not the job, caused the end. The job may succeed if it runs again.
 	IsHostFault bool
+	// IsEngineFault is set if the engine has failed, and IsLaunchFault too if that was before the job ran.
+	IsEngineFault, IsLaunchFault bool
+	// IsOverMemory is set if the job broke Spec.MemoryBytes.
+	IsOverMemory bool
+	// UnsupportedCalls lists the system calls of a failed command that the engine lacks.
+	UnsupportedCalls string
 }

@@ -19,6 +19,7 @@ import (
 
 // Sandbox is a running supervisor. It is safe for concurrent use.
 type Sandbox struct {
+	spec       Spec
 	supervisor *exec.Cmd
 	cgroup     *cgroup
 	control    *os.File
@@ -41,6 +42,10 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 	if err != nil {
 		return nil, err
 	}
+	spec.Executable = cmp.Or(spec.Executable, executable)
+	if spec.Engine != nil && spec.RootDirectory != "" {
+		spec.Engine.Loader = findLoader()
+	}
 	control, remoteControl, err := createControlSocket()
 	if err != nil {
 		return nil, err
@@ -50,14 +55,20 @@ func Start(ctx context.Context, spec Spec, stdout, stderr *os.File) (*Sandbox, e
 		Path: "/proc/self/exe", Args: []string{supervisorName}, Env: []string{"GOMAXPROCS=2"},
 		Stdout: stdout, Stderr: stderr, ExtraFiles: []*os.File{remoteControl}, SysProcAttr: attributes,
 	})
-	err = s.startSupervisor(spec.MemoryBytes)
+	s.spec = spec
+	marginBytes := int64(supervisorMarginBytes)
+	if spec.Engine != nil {
+		s.supervisor.Stdin = spec.Engine.Notifications
+		marginBytes += guestMarginBytes + engineMarginBytes
+	}
+	err = s.startSupervisor(spec.MemoryBytes, marginBytes)
 	remoteControl.Close()
 	if err != nil {
 		control.Close()
 		return nil, err
 	}
 	decoder := json.NewDecoder(control)
-	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, Executable: executable, OwnerID: ownerID})
+	err = s.awaitSetup(ctx, decoder, setup{Spec: spec, OwnerID: ownerID})
 	go s.receiveEvents(decoder)
 	if err != nil {
 		s.Kill()
@@ -79,8 +90,8 @@ func createControlSocket() (local, remote *os.File, err error) {
 	return os.NewFile(uintptr(descriptors[0]), "control"), os.NewFile(uintptr(descriptors[1]), "control"), nil
 }
 
-func (s *Sandbox) startSupervisor(memoryBytes int64) (err error) {
-	s.cgroup, err = createCgroup(memoryBytes)
+func (s *Sandbox) startSupervisor(memoryBytes, marginBytes int64) (err error) {
+	s.cgroup, err = createCgroup(memoryBytes, marginBytes)
 	if err != nil {
 		return fmt.Errorf("create cgroup: %w", err)
 	}

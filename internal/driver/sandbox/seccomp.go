@@ -33,6 +33,8 @@ type filter struct {
 	storageBytes int64
 	// hasListener is set if an interceptor answers calls.
 	hasListener bool
+	// hasEngine is set if the filter applies to an engine, which has its own, and makes other calls than its job.
+	hasEngine bool
 }
 
 // installFilter restricts the system calls of the calling thread and of its future children,
@@ -45,10 +47,12 @@ func installFilter(config setup) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
 	}
-	listener, err := filter{architecture, config.StorageBytes, true}.installProgram()
+	f := filter{architecture: architecture, storageBytes: config.StorageBytes, hasListener: config.Engine == nil, hasEngine: config.Engine != nil}
+	listener, err := f.installProgram()
 	if errors.Is(err, unix.EBUSY) { // A thread has one listener, and the agent's container has taken it.
-		_, err = filter{architecture, config.StorageBytes, false}.installProgram()
-	} else if err == nil {
+		f.hasListener = false
+		_, err = f.installProgram()
+	} else if err == nil && f.hasListener {
 		go (&interceptor{listener: listener, ownerID: config.OwnerID}).serveCalls()
 	}
 	return err
@@ -109,6 +113,10 @@ func (f filter) buildProgram() block {
 	schedulingVerdict, memoryFileVerdict := intercept, intercept
 	if !f.hasListener {
 		schedulingVerdict, memoryFileVerdict = allow, returnErrno(unix.ENOSYS)
+	}
+	if f.hasEngine {
+		return slices.Concat(loadWord(architectureOffset), branchIf(bpf.JumpNotEqual, f.architecture, allow),
+			loadWord(numberOffset), branchIf(bpf.JumpEqual, unix.SYS_FALLOCATE, f.buildFallocateRule()), allow)
 	}
 	return slices.Concat(
 		loadWord(architectureOffset), branchIf(bpf.JumpNotEqual, f.architecture, returnVerdict(unix.SECCOMP_RET_KILL_PROCESS)),

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"unsafe"
 
@@ -73,7 +74,7 @@ func (m *storageMeter) measure() int64 {
 	hiddenExtents, counters := measureUnlinkedMappings(processes, WorkingDirectory+"/"), readDiskCounters()
 	var sum storageSum
 	sockets := sum.addUnlinkedFiles(processes, hiddenExtents)
-	sum.addTree(hiddenExtents)
+	sum.addTree(WorkingDirectory, hiddenExtents)
 	growthBytes := min(m.counters.freeBytes-counters.freeBytes, counters.writtenBytes-m.counters.writtenBytes)
 	missingBytes := m.visibleBytes + growthBytes - sum.getTotal()
 	// Reading a socket's queue delays its release if the job closes it meanwhile, so that needs a reason.
@@ -119,7 +120,8 @@ func (s *storageSum) addUnlinkedFiles(processes []process, hiddenExtents map[uin
 	for file := range iterateOpenFiles(processes) {
 		status := &file.status
 		switch {
-		case status.Mnt_id == root.Mnt_id && status.Nlink == 0:
+		// An engine has its own mounts.
+		case status.Nlink == 0 && (status.Mnt_id == root.Mnt_id || strings.HasPrefix(resolveEnginePath(file.getLink()), "/umbra/")):
 			s.addFile(int64(status.Size), int64(status.Blocks)*sectorBytes, int64(status.Blksize))
 			delete(hiddenExtents, status.Ino)
 		case file.hasType(unix.S_IFSOCK):
@@ -129,11 +131,11 @@ func (s *storageSum) addUnlinkedFiles(processes []process, hiddenExtents map[uin
 	return sockets
 }
 
-// addTree adds the working directory, and removes from hiddenExtents the files that have another name in it.
-func (s *storageSum) addTree(hiddenExtents map[uint64]int64) {
+// addTree adds directory, and removes from hiddenExtents the files that have another name in it.
+func (s *storageSum) addTree(directory string, hiddenExtents map[uint64]int64) {
 	const minPreallocatedBytes = 1 << 20
-	isXFS, linkedInodes := readFileSystemStatus(WorkingDirectory).Type == unix.XFS_SUPER_MAGIC, map[uint64]bool{}
-	_ = filetree.Walk(WorkingDirectory, func(entry *filetree.Entry, err error) error { // The job may change the tree meanwhile.
+	isXFS, linkedInodes := readFileSystemStatus(directory).Type == unix.XFS_SUPER_MAGIC, map[uint64]bool{}
+	_ = filetree.Walk(directory, func(entry *filetree.Entry, err error) error { // The job may change the tree meanwhile.
 		status := &entry.Status
 		s.entryCount++
 		if err != nil || linkedInodes[status.Ino] {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"math"
 	"os"
 	"os/exec"
@@ -41,6 +42,20 @@ func init() {
 		runSupervisor()
 		os.Exit(0)
 	}
+	if len(os.Args) > 2 && os.Args[1] == guestName && os.Getpid() == 1 {
+		if err := runGuest(os.Args[2:]); err != nil {
+			log.Fatal(err)
+		}
+		os.Exit(0)
+	}
+}
+
+// stopper stops and continues the job's threads.
+type stopper interface {
+	// freeze is repeated until the job is quiescent.
+	freeze() error
+	thaw()
+	getStatus() (isRequested, isQuiescent bool)
 }
 
 // supervisor is process 1 of a sandbox.
@@ -51,11 +66,14 @@ type supervisor struct {
 	rechecks   chan recheck
 	// childSignals receives SIGCHLD, for each exit and each ptrace stop.
 	childSignals chan os.Signal
-	freezer      freezer
-	memory       memoryMeter
-	storage      storageMeter
-	cpu          cpuMeter
-	budget       cpuBudget
+	// stopper is engine, unless that is nil, and otherwise freezer.
+	stopper stopper
+	engine  *engine
+	freezer freezer
+	memory  memoryMeter
+	storage storageMeter
+	cpu     cpuMeter
+	budget  cpuBudget
 	// stopNumber is 0 while the job may run, and counts its stops otherwise. One measurement holds for a whole stop.
 	stopNumber              atomic.Uint64
 	stopCount, measuredStop uint64
@@ -90,6 +108,11 @@ func runSupervisor() {
 		s.sendEvent(event{SetupError: err.Error()})
 		return
 	}
+	s.stopper = &s.freezer
+	if s.setup.Engine != nil {
+		s.engine = &engine{}
+		s.stopper = s.engine
+	}
 	s.sendEvent(event{})
 	go func() {
 		for {
@@ -117,7 +140,11 @@ func (s *supervisor) measureUsage() *driver.Usage {
 		s.cpu.measure()
 	}
 	s.reportedAt = readMonotonicClock()
-	return &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
+	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
+	if s.engine != nil {
+		usage.EngineTime = s.engine.measureOverhead()
+	}
+	return usage
 }
 
 func (s *supervisor) superviseJob() Exit {
@@ -144,7 +171,7 @@ func (s *supervisor) superviseJob() Exit {
 		}
 		timer.Reset(delay)
 		// The measurement must not delay a stop that is under way.
-		if s.freezer.isFrozen == s.freezer.isQuiescent && readMonotonicClock() >= s.reportedAt+usageInterval {
+		if isRequested, isQuiescent := s.stopper.getStatus(); isRequested == isQuiescent && readMonotonicClock() >= s.reportedAt+usageInterval {
 			s.sendEvent(event{Usage: s.measureUsage()})
 		}
 	}
@@ -165,7 +192,7 @@ func (s *supervisor) applyDirective() (time.Duration, *Exit) {
 	elapsed := time.Since(s.startedAt) % throttlePeriod
 	if runTime := scaleDuration(throttlePeriod, s.directive.Share); elapsed < runTime && hasBudget {
 		s.stopNumber.Store(0)
-		s.freezer.thaw()
+		s.stopper.thaw()
 		return min(runTime-elapsed, budgetDelay), nil
 	}
 	delay, exit := s.stopJob()
@@ -190,10 +217,10 @@ func (s *supervisor) checkBudget() (hasBudget bool, delay time.Duration) {
 
 // stopJob keeps the job stopped. Once that has taken effect, it runs the rechecks and reports a pause.
 func (s *supervisor) stopJob() (time.Duration, *Exit) {
-	if err := s.freezer.freeze(); err != nil {
+	if err := s.stopper.freeze(); err != nil {
 		return 0, &Exit{Code: killedCode, Failure: err.Error()}
 	}
-	if !s.freezer.isQuiescent {
+	if _, isQuiescent := s.stopper.getStatus(); !isQuiescent {
 		return freezePollInterval, nil
 	}
 	if s.stopNumber.Load() == 0 {
@@ -216,33 +243,38 @@ func (s *supervisor) stopJob() (time.Duration, *Exit) {
 	return math.MaxInt64, nil // Only a directive changes anything.
 }
 
-func (s *supervisor) startCommand() error {
-	for _, variable := range s.setup.Environment {
+// findCommand looks name up in the PATH of environment.
+func findCommand(name string, environment []string) (string, error) {
+	for _, variable := range environment {
 		if path, isPath := strings.CutPrefix(variable, "PATH="); isPath {
 			os.Setenv("PATH", path)
 		}
 	}
-	path, err := exec.LookPath(s.setup.Command[0])
-	if err != nil && !errors.Is(err, exec.ErrDot) {
-		return err
+	path, err := exec.LookPath(name)
+	if errors.Is(err, exec.ErrDot) {
+		return path, nil
 	}
+	return path, err
+}
+
+func (s *supervisor) startCommand() error {
 	s.hostKillCount, s.memory.limitBytes = countHostKills(), s.setup.MemoryBytes
 	s.storage.measure() // The next measurement counts the job's growth from this one.
 	// The filter and the scheduling policy belong to the thread that forks, which therefore is not the freezer's.
 	forked := make(chan error)
 	go func() {
 		runtime.LockOSThread()
-		forked <- s.forkCommand(path)
+		forked <- s.forkCommand()
 	}()
 	if err := <-forked; err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return err
 	}
 	go s.monitorMemory()
 	go s.monitorStorage()
 	return nil
 }
 
-func (s *supervisor) forkCommand(path string) (err error) {
+func (s *supervisor) forkCommand() (err error) {
 	if err := installFilter(s.setup); err != nil {
 		return err
 	}
@@ -250,42 +282,68 @@ func (s *supervisor) forkCommand(path string) (err error) {
 	if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
 		return os.NewSyscallError("sched_setattr", err)
 	}
+	if s.engine != nil {
+		return s.launchEngine()
+	}
 	// A user namespace keeps its creator's soft limit as a bound, whatever limit the job sets itself.
 	if err := lowerLimit(unix.RLIMIT_NPROC, MaxProcessCount, maxThreadCount); err != nil {
 		return err
 	}
-	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: s.setup.OwnerID, Size: 1}}
-	s.commandPID, err = syscall.ForkExec(path, s.setup.Command, &syscall.ProcAttr{
-		Env: s.setup.Environment, Files: []uintptr{0, 1, 2},
+	s.commandPID, err = forkAsJob(s.setup.Command, s.setup.Environment, 0, s.setup.OwnerID)
+	return errors.Join(err, lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount))
+}
+
+// forkAsJob starts command without capabilities, in a user namespace in which ownerID is jobID.
+func forkAsJob(command, environment []string, input uintptr, ownerID int) (processID int, err error) {
+	path, err := findCommand(command[0], environment)
+	if err != nil {
+		return 0, err
+	}
+	mapping := []syscall.SysProcIDMap{{ContainerID: jobID, HostID: ownerID, Size: 1}}
+	processID, err = syscall.ForkExec(path, command, &syscall.ProcAttr{
+		Env: environment, Files: []uintptr{input, 1, 2},
 		Sys: &syscall.SysProcAttr{
 			Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
 			Credential: &syscall.Credential{Uid: jobID, Gid: jobID, NoSetGroups: true},
 		},
 	})
-	return errors.Join(err, lowerLimit(unix.RLIMIT_NPROC, maxThreadCount, maxThreadCount))
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
+	}
+	return processID, nil
+}
+
+func getExitCode(status unix.WaitStatus) int {
+	if status.Signaled() {
+		return signalCodeBase + int(status.Signal())
+	}
+	return status.ExitStatus()
 }
 
 // collectChildren reaps orphans and records ptrace stops. It returns the command's exit, or nil.
 func (s *supervisor) collectChildren() *Exit {
 	for {
 		var status unix.WaitStatus
+		var exit *Exit
 		switch pid, _ := unix.Wait4(-1, &status, unix.WALL|unix.WNOHANG, nil); {
 		case pid <= 0:
 			return nil
+		case s.engine != nil:
+			exit = s.engine.recordExit(pid, status)
 		case status.Stopped():
 			s.freezer.recordStop(pid, status)
 		case pid == s.commandPID:
-			exit := &Exit{Code: status.ExitStatus()}
-			if status.Signaled() {
-				exit.Code = signalCodeBase + int(status.Signal())
-			}
-			// A shell passes on the status of a killed child.
-			if exit.Code == killedCode && countHostKills() > s.hostKillCount {
-				exit.Failure, exit.IsHostFault = "the host ran out of memory, and its kernel killed the job", true
-			}
-			// A short job may break the limit between two checks.
-			return cmp.Or(s.checkStorage(), exit)
+			exit = &Exit{Code: getExitCode(status)}
 		}
+		if exit == nil {
+			continue
+		}
+		// A shell passes on the status of a killed child.
+		if exit.Code == killedCode && countHostKills() > s.hostKillCount {
+			exit = &Exit{Code: killedCode, Failure: "the host ran out of memory, and its kernel killed the job", IsHostFault: true}
+		}
+		// A short job may break the limit between two checks.
+		return cmp.Or(s.checkStorage(), exit)
 	}
 }
 

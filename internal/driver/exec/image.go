@@ -1,0 +1,237 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+	"lukechampine.com/blake3"
+
+	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
+	"github.com/kobalt-orbital/umbra/internal/driver/pagestore"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+)
+
+const (
+	mailboxDirectoryName = "mailbox"
+	pagesDirectoryName   = "pages"
+	manifestFileName     = "manifest.json"
+	imageFormatVersion   = 1
+	pagePipeBytes        = 1 << 20
+)
+
+// errImageRejected marks an image that this host cannot restore.
+var errImageRejected = errors.New("the image cannot be restored")
+
+// imageManifest is what an image requires of the host that restores it. The engine itself checks the CPU.
+type imageManifest struct {
+	FormatVersion int    `json:"format_version"`
+	EngineVersion string `json:"engine_version"`
+	// Executable is the digest of the binary at sandbox.ExecutablePath.
+	Executable uint64 `json:"executable"`
+	// SystemFiles has the digest of each file of the host that the job has open or mapped. The image has none of their content.
+	SystemFiles map[string]uint64 `json:"system_files"`
+	// IsOptional is ledgerpb.Image.IsOptional.
+	IsOptional bool `json:"is_optional"`
+}
+
+// image is the directory driver.ImageDirectoryName of one instance.
+type image struct {
+	directory string
+	manifest  imageManifest
+	pages     *pagestore.Store
+	maxBytes  int64
+	// isRestored is set if the instance began with an image.
+	isRestored bool
+}
+
+// locateWorkingDirectory returns the job's working directory within the state tree of process mode.
+func locateWorkingDirectory(stateDirectory string) string {
+	return filepath.Join(stateDirectory, ledger.ProcessFilesDirectory)
+}
+
+func readManifest(stateDirectory string) (manifest imageManifest, err error) {
+	content, err := os.ReadFile(filepath.Join(stateDirectory, driver.ImageDirectoryName, manifestFileName))
+	if err != nil {
+		return manifest, err
+	}
+	return manifest, json.Unmarshal(content, &manifest)
+}
+
+// removeImage leaves only the working directory in a state tree.
+func removeImage(stateDirectory string) error {
+	return errors.Join(filetree.Remove(filepath.Join(stateDirectory, driver.ImageDirectoryName)), filetree.Remove(filepath.Join(stateDirectory, mailboxDirectoryName)))
+}
+
+// openImage makes spec continue from the image in stateDirectory, or start its command if there is none.
+func (e *engine) openImage(stateDirectory, scratchDirectory string, spec *sandbox.Spec) (*image, error) {
+	directory := filepath.Join(stateDirectory, driver.ImageDirectoryName)
+	i := &image{directory: directory, maxBytes: 2 * (spec.MemoryBytes + ledger.ImageOverheadBytes)}
+	spec.StateDirectory = locateWorkingDirectory(stateDirectory)
+	spec.Engine = &sandbox.Engine{
+		Path: e.path, MailboxDirectory: filepath.Join(stateDirectory, mailboxDirectoryName), MaxBodyBytes: computeOutputQuota(spec.StorageBytes),
+	}
+	_, err := os.Stat(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		i.manifest = imageManifest{FormatVersion: imageFormatVersion, EngineVersion: e.Version, Executable: e.Executables[0]}
+		i.forgetPages()
+		err = removeImage(stateDirectory)
+	} else {
+		i.isRestored = true
+		spec.Engine.ImageDirectory = filepath.Join(scratchDirectory, "restore")
+		err = e.unpackImage(i, spec.Engine.ImageDirectory)
+	}
+	spec.Executable = e.getExecutablePath(i.manifest.Executable)
+	return i, errors.Join(err, os.MkdirAll(spec.StateDirectory, 0o700), os.MkdirAll(spec.Engine.MailboxDirectory, 0o700))
+}
+
+func (i *image) forgetPages() {
+	i.pages = pagestore.New(filepath.Join(i.directory, pagesDirectoryName))
+}
+
+// unpackImage writes the files that the engine restores from to targetDirectory.
+func (e *engine) unpackImage(i *image, targetDirectory string) (err error) {
+	defer func() {
+		if err != nil && !driver.IsExhaustion(err) {
+			err = fmt.Errorf("%w: %w", errImageRejected, err)
+		}
+	}()
+	i.manifest, err = readManifest(filepath.Dir(i.directory))
+	if err != nil {
+		return err
+	}
+	if err := e.checkManifest(i.manifest); err != nil {
+		return err
+	}
+	if err := errors.Join(os.RemoveAll(targetDirectory), os.MkdirAll(targetDirectory, 0o700)); err != nil {
+		return err
+	}
+	for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName} {
+		if err := os.Link(filepath.Join(i.directory, name), filepath.Join(targetDirectory, name)); err != nil {
+			return err
+		}
+	}
+	pages, err := os.Create(filepath.Join(targetDirectory, gvisor.PageFileName))
+	if err != nil {
+		return err
+	}
+	i.pages, err = pagestore.Open(filepath.Join(i.directory, pagesDirectoryName), pages)
+	return errors.Join(err, pages.Close())
+}
+
+func (e *engine) checkManifest(manifest imageManifest) error {
+	switch {
+	case manifest.FormatVersion != imageFormatVersion:
+		return fmt.Errorf("it has format_version=%d, expected %d", manifest.FormatVersion, imageFormatVersion)
+	case manifest.EngineVersion != e.Version:
+		return fmt.Errorf("it was saved by %q, and the cell has %q", manifest.EngineVersion, e.Version)
+	case !slices.Contains(e.Executables, manifest.Executable):
+		return errors.New("its job was started by a version of Umbra that the cell does not have")
+	}
+	for _, path := range slices.Sorted(maps.Keys(manifest.SystemFiles)) {
+		if digest, err := getFileDigest(path); driver.IsExhaustion(err) {
+			return err
+		} else if digest != manifest.SystemFiles[path] {
+			return fmt.Errorf("the job uses %s, which is missing on the cell or has other content", path)
+		}
+	}
+	return nil
+}
+
+// save replaces the image with one of paused. After an error the directory holds no valid image.
+func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bool) error {
+	if err := os.MkdirAll(i.directory, 0o700); err != nil {
+		return err
+	}
+	if err := i.saveEngineFiles(ctx, paused); err != nil {
+		return err
+	}
+	links, err := paused.ListSystemFiles()
+	i.manifest.SystemFiles, i.manifest.IsOptional = map[string]uint64{}, isOptional
+	for path, link := range links {
+		digest, digestErr := getFileDigest(link)
+		i.manifest.SystemFiles[path], err = digest, cmp.Or(err, digestErr)
+	}
+	content, encodingErr := json.Marshal(i.manifest)
+	if err := errors.Join(err, encodingErr); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(i.directory, manifestFileName), content, 0o600)
+}
+
+// saveEngineFiles streams the pages through a pipe, so that only those that have changed reach the disk.
+func (i *image) saveEngineFiles(ctx context.Context, paused *sandbox.Sandbox) error {
+	kernel, err := os.Create(filepath.Join(i.directory, gvisor.KernelFileName))
+	if err != nil {
+		return err
+	}
+	defer kernel.Close()
+	pageMetadata, err := os.Create(filepath.Join(i.directory, gvisor.PageMetadataFileName))
+	if err != nil {
+		return err
+	}
+	defer pageMetadata.Close()
+	pages, pagesWriter, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	_, _ = unix.FcntlInt(pagesWriter.Fd(), unix.F_SETPIPE_SZ, pagePipeBytes) // A smaller pipe is only slower.
+	stored := make(chan error)
+	go func() {
+		err := i.pages.Update(pages, i.maxBytes)
+		_, _ = io.Copy(io.Discard, pages) // The engine takes SIGPIPE for a signal to its job.
+		stored <- errors.Join(err, pages.Close())
+	}()
+	// A save cannot be cancelled: the engine would go on writing to the files of the next one.
+	err = paused.SaveImage(context.WithoutCancel(ctx), kernel, pageMetadata, pagesWriter)
+	pagesWriter.Close()
+	return cmp.Or(err, <-stored)
+}
+
+// fileIdentity changes with a file's content.
+type fileIdentity struct {
+	device, inode uint64
+	changedAt     syscall.Timespec
+}
+
+// fileDigests maps a fileIdentity to its digest. It grows with the system files that jobs have used.
+var fileDigests sync.Map
+
+// getFileDigest returns 64 bits of a file's BLAKE3 digest, which detect any change that is not deliberate.
+func getFileDigest(path string) (uint64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &status); err != nil {
+		return 0, os.NewSyscallError("fstat", err)
+	}
+	identity := fileIdentity{status.Dev, status.Ino, status.Ctim}
+	if digest, isKnown := fileDigests.Load(identity); isKnown {
+		return digest.(uint64), nil
+	}
+	hasher := blake3.New(32, nil)
+	if _, err := io.Copy(hasher, file); err != nil {
+		return 0, err
+	}
+	digest := binary.BigEndian.Uint64(hasher.Sum(nil))
+	fileDigests.Store(identity, digest)
+	return digest, nil
+}

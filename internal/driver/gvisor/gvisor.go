@@ -1,0 +1,156 @@
+// Package gvisor holds what Umbra assumes of runsc, the engine that saves and restores
+// a job's processes: its command line, its files and its control protocol.
+package gvisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The files of an image.
+const (
+	KernelFileName       = "checkpoint.img"
+	PageMetadataFileName = "pages_meta.img"
+	// PageFileName is the pages in use, concatenated.
+	PageFileName = "pages.img"
+)
+
+// The engine's paths in a sandbox. The job's own /tmp hides them from it.
+const (
+	Directory      = "/tmp/engine"
+	ExecutablePath = Directory + "/runsc"
+	ImagePath      = Directory + "/image"
+	// ProcessIDPath names the process that runs the job's kernel.
+	ProcessIDPath = Directory + "/pid"
+	SocketPath    = Directory + "/runsc-" + containerID + ".sock"
+
+	errorLogPath = Directory + "/errors"
+	callLogPath  = Directory + "/calls"
+	containerID  = "job"
+)
+
+const (
+	// MemoryFileLink is what /proc shows for the file that holds the job's memory and its /tmp.
+	MemoryFileLink = "/memfd:runsc-memory (deleted)"
+	// RootPrefix precedes the path of a job's file in the links of /proc.
+	RootPrefix = "/root"
+	// minRelease is the oldest tested release. It continues after a save, and can write uncompressed pages.
+	minRelease      = "20240729"
+	maxMessageBytes = 300
+)
+
+var (
+	// optionalCalls are those that libraries try and can do without, or that no sandbox allows.
+	optionalCalls = []string{"rseq", "clone3", "copy_file_range", "pidfd_open", "ioctl", "prctl", "io_uring_setup", "bpf", "perf_event_open", "userfaultfd", "keyctl", "add_key", "request_key"}
+
+	releasePattern = regexp.MustCompile(`20\d{6}`)
+	callPattern    = regexp.MustCompile(`Unsupported syscall (\w+)`)
+)
+
+// Find returns the path and the version of the runsc on the PATH.
+func Find() (path, version string, err error) {
+	path, err = exec.LookPath("runsc")
+	if err != nil {
+		return "", "", errors.New("runsc is not on the PATH")
+	}
+	output, err := exec.Command(path, "--version").Output()
+	if err != nil {
+		return "", "", fmt.Errorf("%s --version: %w", path, err)
+	}
+	version, _, _ = strings.Cut(string(output), "\n")
+	if releasePattern.FindString(version) < minRelease {
+		return "", "", fmt.Errorf("%s is %.100q, expected release %s or later", path, version, minRelease)
+	}
+	return path, version, nil
+}
+
+// Container is what the engine runs. Its root is that of the caller, and so are the restrictions of its mounts.
+type Container struct {
+	// Command is process 1. It is root, with the capabilities to map other users.
+	Command          []string
+	WorkingDirectory string
+	// WritableDirectories may change outside the engine. It caches the metadata of all other files.
+	WritableDirectories []string
+	MemoryBytes         int64
+	MaxThreadCount      int
+	// IsRestored continues from the files in ImagePath, in place of starting Command.
+	IsRestored bool
+}
+
+// PrepareLaunch writes the container's configuration, and returns the command
+// that starts the engine. That exits once the job runs, and the engine stays.
+func (c Container) PrepareLaunch() (command []string, err error) {
+	type object = map[string]any
+	var mounts []object
+	for _, path := range []string{"/tmp", "/dev/shm"} {
+		mounts = append(mounts, object{"destination": path, "type": "tmpfs", "options": []string{"mode=1777", fmt.Sprint("size=", c.MemoryBytes)}})
+	}
+	for _, path := range c.WritableDirectories {
+		mounts = append(mounts, object{"destination": path, "source": path, "type": "bind"})
+	}
+	capabilities := []string{"CAP_SETUID", "CAP_SETGID", "CAP_SETFCAP"}
+	config, err := json.Marshal(object{
+		"ociVersion": "1.0.0", "hostname": "umbra", "root": object{"path": "/", "readonly": true}, "mounts": mounts,
+		"process": object{
+			"args": c.Command, "cwd": c.WorkingDirectory, "env": []string{"GOMAXPROCS=1", "HOME=/"}, "noNewPrivileges": true,
+			"capabilities": object{"bounding": capabilities, "effective": capabilities, "permitted": capabilities},
+			"rlimits":      []object{{"type": "RLIMIT_NPROC", "soft": c.MaxThreadCount, "hard": c.MaxThreadCount}},
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	command = []string{ExecutablePath, "--root=" + Directory, "--log=" + errorLogPath, "--log-format=json", "--panic-log=" + errorLogPath,
+		"--platform=systrap", "--network=none", "--ignore-cgroups", "--overlay2=none", "run"}
+	if c.IsRestored {
+		command = append(command[:len(command)-1], "restore", "--image-path="+ImagePath)
+	}
+	command = append(command, "--detach", "--bundle="+Directory, "--pid-file="+ProcessIDPath, "--user-log="+callLogPath, containerID)
+	return command, os.WriteFile(Directory+"/config.json", config, 0o644)
+}
+
+// ReadProcessID returns the process that runs the job's kernel, or 0 before it exists.
+func ReadProcessID() int {
+	text, _ := os.ReadFile(ProcessIDPath)
+	id, _ := strconv.Atoi(string(text))
+	return id
+}
+
+// ReadError returns the first error that the engine has logged, or "".
+func ReadError() string {
+	text, _ := os.ReadFile(errorLogPath)
+	var entry struct{ Msg string }
+	if line, _, _ := strings.Cut(string(text), "\n"); json.Unmarshal([]byte(line), &entry) == nil {
+		return summarizeError(entry.Msg)
+	}
+	return summarizeError(string(text))
+}
+
+// summarizeError drops the dump of objects or goroutines that follows the engine's messages.
+func summarizeError(text string) string {
+	if _, cause, found := strings.Cut(text, "gofer.dentry("); found && strings.Contains(cause, "deleted and invalidated") {
+		name, _, _ := strings.Cut(cause, ")")
+		return fmt.Sprintf("the job holds %.200s open, which it has removed from its state directory", name)
+	}
+	text, _, _ = strings.Cut(text, "\n")
+	return text[:min(len(text), maxMessageBytes)]
+}
+
+// ListUnsupportedCalls returns the system calls that the job has made and that the engine lacks, wholly or in part.
+func ListUnsupportedCalls() (names []string) {
+	text, _ := os.ReadFile(callLogPath)
+	for _, match := range callPattern.FindAllStringSubmatch(string(text), -1) {
+		if !slices.Contains(optionalCalls, match[1]) {
+			names = append(names, match[1])
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

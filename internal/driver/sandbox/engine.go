@@ -1,0 +1,233 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
+)
+
+const (
+	// The engine takes this much beyond Spec.MemoryBytes: guestMarginBytes of the
+	// job's memory for process 1, and engineMarginBytes for its kernel.
+	guestMarginBytes  = 32 << 20
+	engineMarginBytes = 192 << 20
+	// engineCallTimeout bounds the time for which an engine that does not answer can run a job that should be stopped.
+	engineCallTimeout = 30 * time.Second
+	// engineDirectoryBytes bounds the engine's configuration and logs.
+	engineDirectoryBytes = 32 << 20
+	maxExitFileBytes     = 4 << 10
+)
+
+// engine is the supervisor's view of the gVisor instance that runs the job.
+//
+// It also stops the job. The freezer cannot, because the engine traces its own threads as it creates them.
+type engine struct {
+	launcherID int
+	// isRunning is set once the launcher has exited.
+	isRunning bool
+	isPaused  bool
+	// isStopRequested is set from freeze to thaw.
+	isStopRequested bool
+	failure         error
+	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
+	memoryFiles atomic.Pointer[[]string]
+}
+
+// launchEngine starts the engine as root of a user namespace in which no other ID exists.
+// On the host it is therefore the same user as a job without an engine.
+func (s *supervisor) launchEngine() (err error) {
+	config := s.setup
+	guestCommand, err := buildGuestCommand(config.Spec)
+	if err != nil {
+		return err
+	}
+	command, err := gvisor.Container{
+		Command: guestCommand, WorkingDirectory: WorkingDirectory, WritableDirectories: []string{WorkingDirectory, mailboxDirectory},
+		MemoryBytes: config.MemoryBytes, MaxThreadCount: MaxProcessCount, IsRestored: config.Engine.ImageDirectory != "",
+	}.PrepareLaunch()
+	if err := errors.Join(err, os.Chown(gvisor.Directory, config.OwnerID, config.OwnerID)); err != nil {
+		return err
+	}
+	mapping := []syscall.SysProcIDMap{{HostID: config.OwnerID, Size: 1}}
+	s.engine.launcherID, err = syscall.ForkExec(command[0], command, &syscall.ProcAttr{
+		Files: []uintptr{0, 1, 2},
+		Sys: &syscall.SysProcAttr{
+			Setsid: true, Cloneflags: unix.CLONE_NEWUSER, UidMappings: mapping, GidMappings: mapping,
+			Credential: &syscall.Credential{NoSetGroups: true},
+		},
+	})
+	return err
+}
+
+// recordExit takes the exit of a child of the supervisor, and returns that of the job if it has ended.
+func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
+	kernelID := gvisor.ReadProcessID()
+	if processID != e.launcherID && processID != kernelID {
+		return nil
+	}
+	if processID == e.launcherID && status == 0 {
+		e.memoryFiles.Store(new(listMemoryFiles(kernelID)))
+		e.isRunning = true
+		for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName, gvisor.PageFileName} {
+			os.Remove(gvisor.ImagePath + "/" + name)
+		}
+		return nil
+	}
+	if exit := readGuestExit(); exit != nil {
+		if exit.Code != 0 {
+			exit.UnsupportedCalls = strings.Join(gvisor.ListUnsupportedCalls(), ", ")
+		}
+		return exit
+	}
+	description := fmt.Sprint("exit status ", status.ExitStatus())
+	if status.Signaled() {
+		description = status.Signal().String()
+	}
+	return &Exit{Code: killedCode, Failure: "the engine failed: " + cmp.Or(gvisor.ReadError(), description), IsEngineFault: true, IsLaunchFault: processID == e.launcherID}
+}
+
+// readGuestExit returns what process 1 of the engine has recorded, or nil.
+func readGuestExit() *Exit {
+	file, err := os.OpenFile(mailboxDirectory+"/"+ExitFileName, os.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	content := make([]byte, maxExitFileBytes)
+	count, _ := file.Read(content) // Nothing is no valid record.
+	var record guestExit
+	if json.Unmarshal(content[:count], &record) != nil {
+		return nil
+	}
+	return &Exit{Code: record.Code, Failure: record.Failure}
+}
+
+func (e *engine) freeze() error {
+	e.isStopRequested = true
+	e.setPaused(true)
+	return nil
+}
+
+func (e *engine) thaw() {
+	e.isStopRequested = false
+	e.setPaused(false)
+}
+
+func (e *engine) getStatus() (isRequested, isQuiescent bool) {
+	return e.isStopRequested, e.isPaused || e.isStopRequested && e.launcherID == 0
+}
+
+// setPaused does nothing while the engine starts or exits. The supervisor repeats the call.
+func (e *engine) setPaused(isPaused bool) {
+	if e.isRunning && e.failure == nil && e.isPaused != isPaused {
+		ctx, cancel := context.WithTimeout(context.Background(), engineCallTimeout)
+		defer cancel()
+		control := gvisor.Control(gvisor.SocketPath)
+		if isPaused {
+			e.failure = control.Pause(ctx)
+		} else {
+			e.failure = control.Resume(ctx)
+		}
+		e.isPaused = isPaused && e.failure == nil
+	}
+	if e.failure != nil {
+		_ = unix.Kill(-1, unix.SIGKILL) // The kernel's exit then tells whether the job had ended.
+	}
+}
+
+func listMemoryFiles(kernelID int) (paths []string) {
+	directory := getProcDirectory(kernelID) + "/fd/"
+	for _, descriptor := range listNumbers(directory) {
+		if target, _ := os.Readlink(directory + strconv.Itoa(descriptor)); target == gvisor.MemoryFileLink {
+			paths = append(paths, directory+strconv.Itoa(descriptor))
+		}
+	}
+	return paths
+}
+
+// measureMemory returns the job's pages, its page tables, and what its kernel objects take beyond engineMarginBytes.
+func (e *engine) measureMemory() int64 {
+	paths := e.memoryFiles.Load()
+	if paths == nil {
+		return 0
+	}
+	var pageBytes, tableBytes int64
+	for _, path := range *paths {
+		var status unix.Stat_t
+		_ = unix.Stat(path, &status) // A failure leaves zeros.
+		pageBytes += status.Blocks * sectorBytes
+	}
+	for _, id := range listJobProcessIDs() {
+		tableBytes += sumFields(getProcDirectory(id)+"/status", "VmPTE") << 10
+	}
+	kernelBytes := sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
+	return max(0, pageBytes-guestMarginBytes) + max(0, kernelBytes+tableBytes-engineMarginBytes)
+}
+
+// measureOverhead returns the CPU time of the engine's kernel.
+func (e *engine) measureOverhead() time.Duration {
+	if !e.isRunning {
+		return 0
+	}
+	overhead, _ := readProcessClock(gvisor.ReadProcessID())
+	return overhead
+}
+
+// SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].
+func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
+	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(ctx, kernel, pageMetadata, pages)
+}
+
+// IsEngineRunning reports whether the engine of a paused sandbox has started its job, and has not exited.
+func (s *Sandbox) IsEngineRunning() bool {
+	_, hasEnded := s.GetUsage()
+	_, err := os.Stat(s.getRootPath() + gvisor.ProcessIDPath)
+	return !hasEnded && err == nil
+}
+
+// getRootPath returns the caller's path to the supervisor's root.
+func (s *Sandbox) getRootPath() string { return getProcDirectory(s.supervisor.Process.Pid) + "/root" }
+
+// ListSystemFiles returns the files of the host's system directories that the job has open or mapped,
+// after SaveImage. It maps the host's path of each to a path of the very inode, which may have been replaced since.
+func (s *Sandbox) ListSystemFiles() (map[string]string, error) {
+	kernelID, err := os.ReadFile(s.getRootPath() + gvisor.ProcessIDPath)
+	if err != nil {
+		return nil, err
+	}
+	directory := s.getRootPath() + getProcDirectory(int(parseInteger(string(kernelID)))) + "/fd/"
+	descriptors, err := os.ReadDir(directory)
+	entries, listErr := listRootEntries(s.spec)
+	files := map[string]string{}
+	for _, descriptor := range descriptors {
+		link := directory + descriptor.Name()
+		if info, err := os.Stat(link); err != nil || !info.Mode().IsRegular() {
+			continue
+		}
+		path := resolveEnginePath(link)
+		for target, entry := range entries {
+			if entry.isSystem && strings.HasPrefix(path+"/", target+"/") {
+				files[entry.source+path[len(target):]] = link
+			}
+		}
+	}
+	return files, errors.Join(err, listErr)
+}
+
+// resolveEnginePath returns the path at which the job opened the file of one of the engine's descriptors.
+func resolveEnginePath(link string) string {
+	target, _ := os.Readlink(link)
+	return strings.TrimSuffix(strings.TrimPrefix(target, gvisor.RootPrefix), " (deleted)")
+}

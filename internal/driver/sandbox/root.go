@@ -1,0 +1,132 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
+)
+
+// This file describes a job's root file system. An engine gives its job the supervisor's root, so it holds for both kinds of sandbox.
+
+var (
+	devicePaths = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
+	// reservedPaths never come from Spec.RootDirectory.
+	reservedPaths = []string{"/proc", "/sys", "/dev", "/tmp", "/umbra", "/etc", "/etc/passwd", "/etc/group", "/etc/hosts", "/etc/resolv.conf"}
+	loaderPattern = regexp.MustCompile(`(?m)/\S*/ld-[^/\s]*\.so[.\d]*`)
+)
+
+// listHostPaths returns what the job sees of the host, if the host has it.
+func listHostPaths(spec Spec) []string {
+	paths := slices.Clone(devicePaths)
+	if spec.RootDirectory == "" {
+		paths = append(paths, "/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache", "/etc/ssl/certs")
+	}
+	if spec.AllowNetwork {
+		paths = append(paths, "/etc/resolv.conf")
+	}
+	return paths
+}
+
+// findLoader returns the dynamic loader of this process, or "" if it is linked statically.
+func findLoader() string { return loaderPattern.FindString(readText("/proc/self/maps")) }
+
+// IsVisible reports whether path, which need not exist, is in a part of the host
+// that every sandbox can read.
+func IsVisible(path string) bool {
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return filepath.Dir(path) != path && IsVisible(filepath.Dir(path))
+	}
+	resolved, _ = filepath.Abs(resolved) // fails only without a working directory
+	return slices.ContainsFunc(listHostPaths(Spec{AllowNetwork: true}), func(visible string) bool { return strings.HasPrefix(resolved+"/", visible+"/") })
+}
+
+// rootEntry shows a file or directory of the host in a sandbox.
+type rootEntry struct {
+	source     string
+	isWritable bool
+	// isSystem is set if another host may have other content at source.
+	isSystem bool
+	// isSymlink makes the entry a symlink to source.
+	isSymlink bool
+}
+
+// listRootEntries returns what the sandbox has of the host, by its path in the sandbox.
+func listRootEntries(spec Spec) (map[string]rootEntry, error) {
+	entries := map[string]rootEntry{WorkingDirectory: {source: spec.StateDirectory, isWritable: true}, ExecutablePath: {source: spec.Executable}}
+	for target, source := range spec.ReadOnlyMounts {
+		entries[target] = rootEntry{source: source}
+	}
+	for _, path := range listHostPaths(spec) {
+		if _, err := os.Stat(path); err == nil {
+			entries[path] = rootEntry{source: path, isSystem: true}
+		}
+	}
+	if engine := spec.Engine; engine != nil {
+		entries[SocketPath] = rootEntry{source: guestSocketPath, isSymlink: true}
+		entries[gvisor.ExecutablePath] = rootEntry{source: engine.Path}
+		entries[mailboxDirectory] = rootEntry{source: engine.MailboxDirectory, isWritable: true}
+		if engine.ImageDirectory != "" {
+			entries[gvisor.ImagePath] = rootEntry{source: engine.ImageDirectory, isWritable: true}
+		}
+		if engine.Loader != "" {
+			entries[libraryDirectory] = rootEntry{source: filepath.Dir(engine.Loader), isSystem: true}
+		}
+	}
+	if spec.RootDirectory == "" {
+		return entries, nil
+	}
+	return entries, errors.Join(addRootChildren(entries, spec.RootDirectory, "/"), addRootChildren(entries, spec.RootDirectory, "/etc"))
+}
+
+// addRootChildren adds the content of directory, a path within root. It follows no symlink, which would resolve on the host.
+func addRootChildren(entries map[string]rootEntry, root, directory string) error {
+	if info, err := os.Lstat(root + directory); directory != "/" && (err != nil || !info.IsDir()) {
+		return nil
+	}
+	children, err := os.ReadDir(root + directory)
+	for _, child := range children {
+		path := filepath.Join(directory, child.Name())
+		switch {
+		case slices.Contains(reservedPaths, path):
+		case child.Type() == fs.ModeSymlink:
+			target, linkErr := os.Readlink(root + path)
+			entries[path], err = rootEntry{source: target, isSymlink: true}, errors.Join(err, linkErr)
+		case child.IsDir() || child.Type().IsRegular():
+			entries[path] = rootEntry{source: root + path}
+		}
+	}
+	return err
+}
+
+// populateRoot creates, in the current directory, what is not from the host.
+func populateRoot(spec Spec) error {
+	temporaryBytes := spec.MemoryBytes
+	if spec.Engine != nil {
+		temporaryBytes = engineDirectoryBytes
+	}
+	return errors.Join(
+		os.Mkdir("dev", 0o755),
+		os.Mkdir("umbra", 0o755),
+		// A job that is the agent's user could otherwise lower the supervisor's priority through /proc/1.
+		mountFileSystem("proc", "proc", "hidepid=ptraceable"),
+		// An inode takes about 1 KiB of kernel memory.
+		mountFileSystem("tmpfs", "."+temporaryDirectory, fmt.Sprintf("mode=1777,size=%d,nr_inodes=%d", temporaryBytes, 16+temporaryBytes/4096)),
+		os.Symlink(temporaryDirectory, "dev/shm"),
+		os.Symlink("/proc/self/fd", "dev/fd"),
+		os.Symlink("/proc/self/fd/0", "dev/stdin"),
+		os.Symlink("/proc/self/fd/1", "dev/stdout"),
+		os.Symlink("/proc/self/fd/2", "dev/stderr"),
+		os.MkdirAll("etc", 0o755),
+		os.WriteFile("etc/passwd", fmt.Appendf(nil, "job:x:%d:%d::%s:/bin/sh\n", jobID, jobID, WorkingDirectory), 0o644),
+		os.WriteFile("etc/group", fmt.Appendf(nil, "job:x:%d:\n", jobID), 0o644),
+		os.WriteFile("etc/hosts", []byte("127.0.0.1 localhost umbra\n"), 0o644),
+	)
+}
