@@ -25,6 +25,8 @@ func IsSameSpec(stored, submitted *ledgerpb.Spec) bool {
 		return true
 	}
 	normalizedStored, normalizedSubmitted := normalizeSpec(stored), normalizeSpec(submitted)
+	undoRevisions(normalizedStored, submitted)
+	undoRevisions(normalizedSubmitted, submitted)
 	if stored.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED || submitted.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED {
 		// 0.1.0 did not record whether max_duration was omitted or equal to duration.
 		normalizedStored.MayOverrun = normalizedSubmitted.MayOverrun

@@ -11,6 +11,10 @@ import (
 
 // checkTask checks the replacement of old, which is nil for a new task, by task.
 func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
+	old, err := s.findPredecessor(transaction, old, task)
+	if err != nil {
+		return err
+	}
 	if err := s.checkIdentity(transaction, old, task); err != nil {
 		return err
 	}
@@ -76,6 +80,9 @@ func (s *State) checkPlacement(transaction *ledgerpb.Transaction, task *ledgerpb
 			return fmt.Errorf("a finished task holds a reservation or a move: %w", ErrMalformed)
 		}
 		return nil
+	}
+	if IsBlocked(task) && task.Cell != "" {
+		return fmt.Errorf("a task that waits for dependencies has the cell %q: %w", task.Cell, ErrMalformed)
 	}
 	if IsStarted(task) && task.Cell == "" {
 		return fmt.Errorf("a started task has no cell: %w", ErrMalformed)

@@ -40,8 +40,8 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if fence := p.state.SlotFence(); command.SlotTableVersion < fence {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STALE_ROUTE, "the request was routed by slot_table_version=%d, expected at least %d", command.SlotTableVersion, fence)
 	}
-	if deadline := command.SubmissionDeadline; deadline != 0 && now >= deadline {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
+	if refusal := checkPins(now, command.SubmissionDeadline); refusal != nil {
+		return refusal
 	}
 	if command.MayHaveOtherOwner && p.state.IsReconciling() {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN, "the shard is being restored, and another may have request_id %q", command.RequestId)
@@ -55,19 +55,38 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 		return p.forwardTask(now, command, *command.ForwardTo)
 	}
 	owner := p.getTenant(command.Tenant)
-	if limit := max(0, p.getQuota(command.Tenant).liveTasks); owner.countQuotaTasks() >= limit {
-		p.noteShortfall(command.Tenant, shortfall{taskCount: 1})
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
-			command.Tenant, owner.liveTasks, owner.countQuotaTasks(), limit)
+	if refusal := p.checkLiveTasks(owner); refusal != nil {
+		return refusal
 	}
 	task, result := p.newTask(now, command)
-	displaced := p.admitTask(now, task, owner)
+	displaced, refusal := p.admitWithDependencies(now, task, owner)
+	if refusal != nil {
+		return refusal
+	}
 	// During a restore, the other shards may not have this shard's epoch floor yet.
 	if command.OverflowTo != nil && !p.state.IsReconciling() && (len(displaced) > 0 || !ledger.IsAccepting(task.Decision.Outcome)) &&
 		task.Decision.Outcome != umbrav1.Outcome_OUTCOME_NEEDS_APPROVAL {
 		return p.forwardTask(now, command, *command.OverflowTo)
 	}
 	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), result)
+}
+
+// checkPins returns the refusal of a command whose inputs were pinned until deadline, or nil.
+func checkPins(now, deadline int64) *ledgerpb.Result {
+	if deadline == 0 || now < deadline {
+		return nil
+	}
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_PIN_EXPIRED, "the request arrived %d ms after the pins of its inputs expired, and is safe to retry", now-deadline)
+}
+
+// checkLiveTasks returns the refusal of one more live task of owner, or nil.
+func (p *Planner) checkLiveTasks(owner *tenant) *ledgerpb.Result {
+	if limit := max(0, p.getQuota(owner.name).liveTasks); owner.countQuotaTasks() >= limit {
+		p.noteShortfall(owner.name, shortfall{taskCount: 1})
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
+			owner.name, owner.liveTasks, owner.countQuotaTasks(), limit)
+	}
+	return nil
 }
 
 // forwardTask commits a pointer to the shard that decides the request.
@@ -93,6 +112,9 @@ func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*le
 		} else {
 			lifecycle.RejectTask(now, task, cause.WithReason(umbrav1.ReasonCode_REASON_CODE_APPROVAL_EXPIRED)).SuggestedPower = threshold
 		}
+		return nil
+	}
+	if ledger.IsBlocked(task) && p.holdBlockedTask(now, task) {
 		return nil
 	}
 	result := p.reserveTask(now, task, owner)
@@ -190,6 +212,10 @@ func (p *Planner) checkQuotaSize(task *ledgerpb.Task) (lifecycle.Cause, bool) {
 
 // rejectExpired rejects task, a new record that can wait no longer, and suggests a deadline that would fit.
 func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.Cause) {
+	if ledger.IsBlocked(task) {
+		lifecycle.RejectTask(now, task, waitingForDependencies)
+		return
+	}
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
 	p.fleet.sampleCells(now, task, 2, false, search.probeCell)
@@ -219,6 +245,8 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 	case lifecycle.IsAwaitingApproval(task):
 		task.Decision = proto.CloneOf(task.Decision)
 		task.Decision.SuggestedPower = p.state.Policy().ApprovalThreshold
+	case ledger.IsBlocked(task):
+		p.explainBlockedTask(now, task)
 	case ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell):
 		p.liveness.ExplainUnreachableCell(now, task)
 	case len(task.Reservation) > 0 || ledger.IsStarted(task):
@@ -242,7 +270,7 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 // start now and, without a reservation, a deadline that would fit.
 func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 	decision, spec := task.Decision, task.Spec
-	if decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED {
+	if decision.Outcome != umbrav1.Outcome_OUTCOME_DEFERRED || ledger.IsBlocked(task) {
 		return
 	}
 	start := max(now, spec.EarliestStart)
@@ -276,13 +304,19 @@ func (p *Planner) cancelTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result 
 	if refusal != nil {
 		return refusal
 	}
+	task := p.makeCancelledTask(now, old)
+	return p.committer.CommitResult(p.committer.NewTransaction(now, task), &ledgerpb.Result{Task: task})
+}
+
+// makeCancelledTask returns the final record of old.
+func (p *Planner) makeCancelledTask(now int64, old *ledgerpb.Task) *ledgerpb.Task {
 	task := lifecycle.CopyTask(old)
 	if ledger.IsStarted(task) && !lifecycle.IsConnected(p.state, task.Cell) {
 		// The cell may be dead, so the job is billed only until its last heartbeat to this leader.
 		lifecycle.ReplaceProfile(p.liveness.GetLastHeartbeat(task.Cell), task, nil)
 	}
 	lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_CANCELLED)
-	return p.committer.CommitResult(p.committer.NewTransaction(now, task), &ledgerpb.Result{Task: task})
+	return task
 }
 
 // approveTask decides an approved task afresh, or rejects a denied one. A repeated approval changes nothing.

@@ -126,7 +126,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
 		// The move ends in a new record, by a transfer or an abort.
 		w.deadlineTimer = Never
-	case lifecycle.IsAwaitingApproval(task) || task.Move != nil:
+	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
@@ -135,7 +135,7 @@ func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
 	p.backlog.spreadRejection(w, task)
 	p.backlog.deadlineTimers.Set(w.newItem(w.deadlineTimer))
 	switch {
-	case lifecycle.IsAwaitingApproval(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
+	case lifecycle.IsHeld(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
 	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
 		p.setTier(w, task, p.findTier(task, owner))
 	default:

@@ -40,7 +40,7 @@ func getCallKey(command *ledgerpb.Command) callKey {
 		return callKey{id: id, bucket: fmt.Sprintf("calls/operator/%d", id%operatorBucketCount)}
 	}
 	if call := command.TaskCall; call != nil {
-		return callKey{id: call.Id, bucket: fmt.Sprintf("calls/task/%q/%d", call.Tenant, call.Id%tenantBucketCount), isRefusalOnly: true}
+		return callKey{id: call.Id, bucket: fmt.Sprintf("calls/task/%q/%d", call.Tenant, call.Id%tenantBucketCount), isRefusalOnly: command.GetUpdate() == nil && command.GetRequeue() == nil && command.GetCancelTasks() == nil}
 	}
 	return callKey{}
 }

@@ -18,7 +18,9 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/cancellation"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/dependency"
 	"github.com/kobalt-orbital/umbra/internal/planner/liveness"
 	"github.com/kobalt-orbital/umbra/internal/planner/migration"
 	"github.com/kobalt-orbital/umbra/internal/planner/replication"
@@ -45,18 +47,20 @@ var PlanRestore = replication.PlanRestore
 //
 // A method that takes now treats a value before the ledger's time as that time.
 type Planner struct {
-	state        *ledger.State
-	committer    *commit.Committer
-	replicas     *replication.Manager
-	liveness     *liveness.Monitor
-	migrations   *migration.Manager
-	fleet        fleet
-	tenants      tenantIndex
-	shortfalls   shortfallIndex
-	lastTickTime int64
-	backlog      backlog
-	margins      margins
-	relocations  relocations
+	state         *ledger.State
+	committer     *commit.Committer
+	replicas      *replication.Manager
+	liveness      *liveness.Monitor
+	migrations    *migration.Manager
+	dependencies  *dependency.Graph
+	cancellations *cancellation.Manager
+	fleet         fleet
+	tenants       tenantIndex
+	shortfalls    shortfallIndex
+	lastTickTime  int64
+	backlog       backlog
+	margins       margins
+	relocations   relocations
 	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
 	overrunCounts btree.Map[string, int]
 	scratch       scratch
@@ -64,6 +68,8 @@ type Planner struct {
 	leaderSince int64
 	fullTenants map[string]bool
 	costRate    costRate
+	// finishedTasks is the argument of the ExecuteWithFinished in progress.
+	finishedTasks map[string]*ledgerpb.Task
 
 	submissions arena.Arena[submissionBlock]
 	exits       arena.Arena[exitBlock]
@@ -82,11 +88,16 @@ type scratch struct {
 // New returns a planner for state, and indexes the records that state already has.
 func New(state *ledger.State) *Planner {
 	p := &Planner{state: state, fleet: newFleet(), backlog: newBacklog(), margins: newMargins()}
-	p.committer = commit.NewCommitter(state, func(transaction *ledgerpb.Transaction) { p.replicas.CompleteTransaction(transaction) }, p.Observe)
+	p.committer = commit.NewCommitter(state, p.completeTransaction, p.Observe)
 	p.replicas = replication.NewManager(state, p.committer, p)
 	p.liveness = liveness.NewMonitor(state, p.committer, p, p.replicas)
 	p.migrations = migration.NewManager(state, p.committer, p, p.replicas)
+	p.dependencies = dependency.NewGraph(state, p.committer, p)
+	p.cancellations = cancellation.NewManager(state, p.committer, p.makeCancelledTask)
 	existing := &ledger.Change{}
+	for setting := range state.Settings("") {
+		existing.Settings = append(existing.Settings, ledger.Replacement[ledgerpb.Setting]{New: setting})
+	}
 	for cell := range state.Cells("") {
 		existing.Cells = append(existing.Cells, ledger.Replacement[ledgerpb.Cell]{New: cell.Record})
 	}
@@ -131,6 +142,15 @@ func (p *Planner) Observe(change *ledger.Change) {
 	p.replicas.Observe(change)
 	p.liveness.Observe(change)
 	p.migrations.Observe(change)
+	p.dependencies.Observe(change)
+	p.cancellations.Observe(change)
+}
+
+// completeTransaction adds the records that the transaction's tasks imply.
+func (p *Planner) completeTransaction(transaction *ledgerpb.Transaction) {
+	p.cancellations.CompleteTransaction(transaction)
+	p.dependencies.CompleteTransaction(transaction)
+	p.replicas.CompleteTransaction(transaction)
 }
 
 func (p *Planner) observeTask(old, task *ledgerpb.Task) {
@@ -172,6 +192,7 @@ func (p *Planner) BecomeLeader(now int64) {
 	p.replicas.BecomeLeader()
 	p.liveness.BecomeLeader(p.leaderSince)
 	p.migrations.BecomeLeader()
+	p.cancellations.BecomeLeader()
 }
 
 // SetFullTenants replaces the set of tenants that have reached the history limit, and so get no new task.
@@ -200,6 +221,12 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 		return p.explainTask(now, kind.Explain)
 	case *ledgerpb.Command_Cancel:
 		return p.cancelTask(now, kind.Cancel)
+	case *ledgerpb.Command_CancelTasks:
+		return p.cancellations.Begin(now, kind.CancelTasks)
+	case *ledgerpb.Command_Update:
+		return p.updateTask(now, kind.Update)
+	case *ledgerpb.Command_Requeue:
+		return p.requeueTask(now, kind.Requeue)
 	case *ledgerpb.Command_Approve:
 		return p.approveTask(now, kind.Approve)
 	case *ledgerpb.Command_Publish:
@@ -258,7 +285,7 @@ func (p *Planner) Tick(now int64) {
 	now = max(now, p.state.Time())
 	p.costRate.updateRate(now, p.committer.GetCost())
 	tickLimit := p.committer.GetCost() + commit.TickCost
-	for _, runPhase := range [...]func(int64){p.serveDeadlineTimers, p.maintainDataPlane, p.promoteWaiters, p.visitCells, p.retryWaiters} {
+	for _, runPhase := range [...]func(int64){p.serveDeadlineTimers, p.maintainDataPlane, p.cancellations.Tick, p.dependencies.Tick, p.promoteWaiters, p.visitCells, p.retryWaiters} {
 		p.committer.SetCostLimit(max(tickLimit, p.committer.GetCost()+minPhaseCost))
 		runPhase(now)
 	}
@@ -279,10 +306,11 @@ func (p *Planner) maintainDataPlane(now int64) {
 // NextWakeTime returns when Tick next has work, which may be in the past, or
 // Never. Any other call may change it.
 func (p *Planner) NextWakeTime() int64 {
-	if len(p.tenants.underShare) > 0 {
+	if len(p.tenants.underShare) > 0 || p.dependencies.HasWork() {
 		return 0
 	}
-	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(), p.migrations.NextWakeTime())
+	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(),
+		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime())
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.

@@ -75,13 +75,13 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 func computeRank(task *ledgerpb.Task) int64 {
 	switch priority := task.Spec.Priority; {
 	case ledger.IsStarted(task) || lifecycle.HasLostReservation(task):
-		return lifecycle.ComputeLatestStart(task) - displacedRankLead
+		return lifecycle.ComputeTargetStart(task) - displacedRankLead
 	case priority == umbrav1.Priority_PRIORITY_CRITICAL:
 		return task.SubmittedAt
 	case priority == umbrav1.Priority_PRIORITY_BATCH:
-		return lifecycle.ComputeLatestStart(task) + task.Spec.Duration*batchDelayPercent/100
+		return lifecycle.ComputeTargetStart(task) + task.Spec.Duration*batchDelayPercent/100
 	}
-	return lifecycle.ComputeLatestStart(task)
+	return lifecycle.ComputeTargetStart(task)
 }
 
 func (q *waitQueues) hasWaiters() bool { return q.counts != [tierOverQuota]int{} }

@@ -73,7 +73,7 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, rank class) int64 
 	if rank < classStandard {
 		lead = lead * lowLeadPercent / 100
 	}
-	return lifecycle.ComputeExpiry(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
+	return lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
 }
 
 // reserveTask gives task, a new record that is pending and has no reservation,
@@ -81,7 +81,7 @@ func (p *Planner) computeReservationTime(task *ledgerpb.Task, rank class) int64 
 func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) reservationResult {
 	cause, isBlocked := p.checkPolicy(task, owner)
 	if !isBlocked {
-		return p.reserveLoad(now, task, owner)
+		return p.reserveForTarget(now, task, owner)
 	}
 	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
 		return reservationResult{blockingCause: cause}
@@ -90,7 +90,7 @@ func (p *Planner) reserveTask(now int64, task *ledgerpb.Task, owner *tenant) res
 	if quotaVictims == nil {
 		return reservationResult{blockingCause: cause}
 	}
-	result := p.reserveLoad(now, task, owner)
+	result := p.reserveForTarget(now, task, owner)
 	if !result.isReserved {
 		return reservationResult{blockingCause: cause}
 	}

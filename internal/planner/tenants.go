@@ -110,10 +110,8 @@ func (p *Planner) replaceTenantUsage(old, task *ledgerpb.Task) *tenant {
 		index.totalWeight += owner.weight
 		p.resetQuotaHolders(owner)
 	}
-	if old == nil {
-		owner.specWeight += int64(task.Spec.SizeVT() / specBytesPerTask)
-	} else if task == nil {
-		owner.specWeight -= int64(old.Spec.SizeVT() / specBytesPerTask)
+	if old == nil || task == nil || old.Spec.Revision != task.Spec.Revision {
+		owner.specWeight += int64(task.GetSpec().SizeVT()/specBytesPerTask - old.GetSpec().SizeVT()/specBytesPerTask)
 	}
 	power, slotCount, work := owner.reserved.Power, owner.reserved.Slots, owner.reservedWork
 	index.countTask(owner, old, -1)

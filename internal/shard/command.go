@@ -188,11 +188,9 @@ func (c *Core) runCommand(class commandClass, queued *queuedCommand, now int64) 
 			return err
 		}
 		c.stats.ExecutedCommands++
-		if task != nil {
-			result = answerFromFinishedTask(queued.command, task)
-		} else {
-			result = c.planner.Execute(now, queued.command)
-			c.collectChanges()
+		result, err = c.executeCommand(now, queued, task)
+		if err != nil {
+			return err
 		}
 	}
 	c.setResult(queued, result)

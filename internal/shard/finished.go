@@ -81,7 +81,8 @@ func (c *Core) findRecentTask(key store.RequestKey, hash uint64) (last *ledgerpb
 			return true
 		}
 		for _, task := range transaction.Tasks {
-			if ledger.IsFinished(task) && task.Tenant == key.Tenant && task.RequestId == key.RequestID && task.Id > last.GetId() {
+			if ledger.IsFinished(task) && task.Tenant == key.Tenant && task.RequestId == key.RequestID &&
+				cmp.Or(cmp.Compare(task.Id, last.GetId()), cmp.Compare(task.Revision, last.GetRevision())) > 0 {
 				last = task
 			}
 		}
@@ -92,6 +93,11 @@ func (c *Core) findRecentTask(key store.RequestKey, hash uint64) (last *ledgerpb
 
 func (f *finishedTasks) remove(finished finishedTask) {
 	f.byRequest.Delete(finished.hash, func(sequence uint64) bool { return sequence == finished.sequence })
+}
+
+// canUseLookup reports whether lookup, which may be nil, has every task that f has forgotten.
+func (f *finishedTasks) canUseLookup(lookup *store.Lookup) bool {
+	return lookup != nil && lookup.Sequence >= f.floor
 }
 
 func (f *finishedTasks) retainFor(call *call) { f.calls = append(f.calls, call) }
@@ -140,13 +146,19 @@ func getRequestKey(command *ledgerpb.Command) store.RequestKey {
 		key = kind.Cancel
 	case *ledgerpb.Command_Approve:
 		key = kind.Approve.GetKey()
+	default:
+		key = getAmendment(command).GetKey()
 	}
 	return store.RequestKey{Tenant: key.GetTenant(), RequestID: key.GetRequestId()}
 }
 
-// ListRequestKeys returns the task that each command names, or the zero key.
+// ListRequestKeys returns the task that each command names, or the zero key, and then their dependencies.
 func ListRequestKeys(commands []*ledgerpb.Command) []store.RequestKey {
-	keys := make([]store.RequestKey, len(commands))
+	dependencyIndexes := indexDependencies(commands)
+	keys := make([]store.RequestKey, len(commands)+len(dependencyIndexes))
+	for key, index := range dependencyIndexes {
+		keys[index] = key
+	}
 	for index, command := range commands {
 		keys[index] = getRequestKey(command)
 	}
@@ -163,7 +175,7 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 	if err != nil {
 		return nil, err
 	}
-	if lookup := queued.call.lookup; task == nil && lookup != nil && lookup.Sequence >= c.finished.floor {
+	if lookup := queued.call.lookup; task == nil && c.finished.canUseLookup(lookup) {
 		task = lookup.Tasks[queued.index]
 	} else if task == nil {
 		lookup, err := c.store.FindFinishedTasks([]store.RequestKey{key})
@@ -183,7 +195,9 @@ func (c *Core) findFinishedTask(queued *queuedCommand) (*ledgerpb.Task, error) {
 }
 
 // isPointerSuperseded reports whether task, which may be nil, is a pointer that
-// must not answer submit: this shard is the owner, or a slot brings another owner with it.
+// must not answer submit: this shard is the owner, or a slot brings another owner with it,
+// or the pointer must last for a later deadline.
 func isPointerSuperseded(task *ledgerpb.Task, submit *ledgerpb.SubmitCommand) bool {
-	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED && submit.GetHasOwner() && (submit.ForwardTo == nil || *submit.ForwardTo != task.OwnerShard)
+	return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED && submit.GetHasOwner() &&
+		(submit.ForwardTo == nil || *submit.ForwardTo != task.OwnerShard || !ledger.CoversDeadline(task, submit.Spec.GetDeadline()))
 }

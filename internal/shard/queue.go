@@ -52,6 +52,8 @@ func classifyCommand(command *ledgerpb.Command) (commandClass, string) {
 		return classRegistration, ""
 	case *ledgerpb.Command_Plan:
 		return classTenant, kind.Plan.GetTenant()
+	case *ledgerpb.Command_CancelTasks:
+		return classTenant, kind.CancelTasks.GetCancellation().GetTenant()
 	case *ledgerpb.Command_Artifact:
 		return classTenant, kind.Artifact.GetTenant()
 	}

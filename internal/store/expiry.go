@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -38,6 +39,8 @@ type expiryTable struct {
 	newKeyCount int
 	// cursor precedes the first row, and skips the tombstones of earlier ones.
 	cursor []byte
+	// postponedUntil holds tableRequeues.
+	postponedUntil map[uint64]int64
 }
 
 func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bool, now int64) {
@@ -66,6 +69,9 @@ func (e *expiryTable) addTask(task *ledgerpb.Task, table byte, mayHaveSpecRow bo
 	}
 	if task.Decision.GetVersion() > 1 {
 		addKey(makeNumberKey(tableDecisions, task.Id))
+	}
+	if task.RequeueCount > 0 {
+		addKey(makeNumberKey(tableRequeues, task.Id))
 	}
 }
 
@@ -98,14 +104,14 @@ func (e *expiryTable) deleteExpired(db *pebble.DB, rows *rowBuffer, limitTime in
 	for lists.First(); lists.Valid() && len(rows.rows) < rowLimit; lists.Next() {
 		e.cursor = bytes.Clone(lists.Key())
 		rows.delete(e.cursor)
-		if err := deleteListedKeys(db, rows, lists.Value()); err != nil {
+		if err := e.deleteListedKeys(db, rows, lists.Value(), int64(binary.BigEndian.Uint64(e.cursor[1:]))); err != nil {
 			return fmt.Errorf("expiry row %x: %w", e.cursor, err)
 		}
 	}
 	return nil
 }
 
-func deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte) (err error) {
+func (e *expiryTable) deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte, listTime int64) (err error) {
 	decisions, err := db.NewIter(nil)
 	if err != nil {
 		return err
@@ -117,6 +123,12 @@ func deleteListedKeys(db *pebble.DB, rows *rowBuffer, keys []byte) (err error) {
 			return protowire.ParseError(length)
 		}
 		keys = keys[length:]
+		if e.isPostponed(key, listTime) {
+			continue
+		}
+		if bytes.HasPrefix(key, []byte{tableRequeues}) {
+			delete(e.postponedUntil, parseLastNumber(key))
+		}
 		if !bytes.HasPrefix(key, []byte{tableDecisions}) {
 			rows.delete(key)
 			continue

@@ -21,6 +21,7 @@ const (
 	tableDecisions     = 'd' // task id, version -> a superseded Decision
 	tableShortTasks    = 'e' // task id -> a Task that finished while it was unflushed
 	tableFinishedTasks = 'f' // task id -> any other finished Task
+	tableRequeues      = 'k' // task id -> the time up to which tableExpiry does not apply to a requeued task
 	tableLiveTasks     = 'l' // task id -> Task
 	tableProgress      = 'm' // -> Progress
 	tableObjects       = 'o' // object id -> Object

@@ -45,6 +45,7 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 	}
 	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
 		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) &&
+		(filter.Group == "" || filter.Group == task.Spec.GetPipeline().GetGroup()) &&
 		(!filter.HasInputs || len(task.Spec.GetInputs()) > 0) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&
 		(len(filter.Statuses) == 0 || slices.Contains(filter.Statuses, task.Status)) &&

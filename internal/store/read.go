@@ -151,6 +151,9 @@ func (s *Store) readTask(tables []byte, id uint64) (*ledgerpb.Task, error) {
 			return s.restoreSpec(task)
 		}
 	}
+	if len(tables) == len(taskTables) {
+		return s.readRequeuedTask(id)
+	}
 	return nil, nil
 }
 

@@ -19,8 +19,11 @@ func (w *writer) addCommit(commit Commit) {
 			w.prefetchChanges(commit.Changes[changeIndex:min(changeIndex+ledger.PrefetchCount, len(commit.Changes))])
 		}
 		transaction, encodedTasks := change.Transaction, change.ScanTasks()
+		if transaction.RequeuedTask != nil {
+			w.reopenTask(transaction.RequeuedTask)
+		}
 		for index, task := range transaction.Tasks {
-			w.addTask(change.Tasks[index].Old, task, encodedTasks.ScanNext(), transaction.Time)
+			w.addTask(getPredecessor(change, index), task, encodedTasks.ScanNext(), transaction.Time)
 		}
 		w.addOtherRecords(change)
 		w.progress.Sequence, w.progress.Time = transaction.Sequence, transaction.Time
@@ -73,7 +76,7 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	if !ledger.HasSpec(encodedTask) {
 		byteCount += task.Spec.SizeVT()
 	}
-	mayHaveSpecRow := byteCount > ledger.MaxInlineSpecBytes
+	mayHaveSpecRow := byteCount > ledger.MaxInlineSpecBytes || task.Spec.GetRevision() > 0
 	if isUnflushed {
 		w.expiry.addTask(task, tableShortTasks, mayHaveSpecRow, now)
 	} else {
@@ -81,7 +84,10 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 		w.rows.put(makeNumberKey(tableFinishedTasks, task.Id), encodedTask)
 		w.expiry.addTask(task, tableFinishedTasks, mayHaveSpecRow, now)
 	}
-	addHistory(w.usage.addTask(task), task, byteCount, now, getRetention(w.policy))
+	if task.RequeueCount > 0 {
+		w.expiry.postponeTask(&w.rows, task.Id, now)
+	}
+	addHistory(w.usage.countTask(task, 1), task, byteCount, now, getRetention(w.policy))
 }
 
 func (w *writer) addOtherRecords(change *ledger.Change) {

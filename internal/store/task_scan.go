@@ -41,6 +41,9 @@ func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
 	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}}
 	prefilter := rowPrefilter{statuses: filter.Statuses, hasInputs: filter.HasInputs}
 	prefilter.groups = slices.DeleteFunc(groups, func(group [][]byte) bool { return len(group) == 0 })
+	if filter.Group != "" {
+		prefilter.specFields = append(prefilter.specFields, []byte(filter.Group))
+	}
 	for name, value := range filter.Labels {
 		prefilter.specFields = append(prefilter.specFields, []byte(name), []byte(value))
 	}

@@ -40,23 +40,23 @@ func (u *usageTable) updateTotal(tenant string) *storepb.Usage {
 	return total.Usage
 }
 
-// addTask counts a task that has just finished, and returns its tenant's row.
-func (u *usageTable) addTask(task *ledgerpb.Task) *storepb.Usage {
+// countTask adds a finished task to the usage, multiplied by sign, and returns its tenant's row.
+func (u *usageTable) countTask(task *ledgerpb.Task, sign int64) *storepb.Usage {
 	usage := u.updateTotal(task.Tenant)
 	switch task.Status {
 	case ledgerpb.Status_STATUS_FORWARDED:
 	case ledgerpb.Status_STATUS_SUCCEEDED:
-		usage.SucceededTasks++
+		usage.SucceededTasks += sign
 	case ledgerpb.Status_STATUS_FAILED:
-		usage.FailedTasks++
+		usage.FailedTasks += sign
 	case ledgerpb.Status_STATUS_CANCELLED:
-		usage.CancelledTasks++
+		usage.CancelledTasks += sign
 	default:
-		usage.RejectedTasks++
+		usage.RejectedTasks += sign
 	}
-	usage.EnergyJoules += float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
-	usage.TransferredBytes += task.TransferredBytes + task.Usage.GetInputBytes()
-	usage.CpuTime += task.Usage.GetCpuTime()
+	usage.EnergyJoules += float64(sign) * float64(task.WorkDone+task.DiscardedWork) / microjoulesPerJoule
+	usage.TransferredBytes += sign * (task.TransferredBytes + task.Usage.GetInputBytes())
+	usage.CpuTime += sign * task.Usage.GetCpuTime()
 	usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, task.Usage.GetPeakMemoryBytes())
 	return usage
 }

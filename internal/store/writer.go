@@ -191,6 +191,9 @@ func (s *Store) resetWriter() error {
 	if w.usage, err = s.loadUsage(); err != nil {
 		return err
 	}
+	if w.expiry.postponedUntil, err = s.loadPostponements(); err != nil {
+		return err
+	}
 	w.history.updateFullTenants(&w.usage, w.policy, w.progress.Time)
 	s.fullTenants.Store(new(w.history.fullTenants))
 	if err := s.recoverUnflushedTasks(w); err != nil {

@@ -17,7 +17,7 @@ type SpecCache struct {
 func (c *SpecCache) Omit(update *ScheduleUpdate) {
 	c.forgetRemoved(update)
 	for index, task := range update.Tasks {
-		if c.byCell[update.Cell][task.Id] != nil {
+		if sent := c.byCell[update.Cell][task.Id]; sent != nil && sent.Revision == task.Spec.Revision {
 			update.Tasks[index] = ledger.ReplaceSpec(task, nil)
 		} else {
 			c.addIfLarge(update.Cell, task)

@@ -34,6 +34,8 @@ type Manager struct {
 	// artifactUsage sums each tenant's artifacts.
 	artifactUsage  map[string]artifactUsage
 	inputLocations inputLocations
+	// consumerCounts counts, by object id, the live tasks that have a task's outputs as an input. Such an object does not expire.
+	consumerCounts map[uint64]int
 	// penalizedUntil holds the cells that recently failed a transfer. It is local to one term of leadership.
 	penalizedUntil map[string]int64
 }
@@ -43,6 +45,7 @@ func NewManager(state *ledger.State, committer *commit.Committer, quotas QuotaCh
 	return &Manager{
 		state: state, committer: committer, quotas: quotas, repairs: repairQueue{dueTimes: map[uint64]int64{}},
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
+		consumerCounts: map[uint64]int{},
 	}
 }
 
@@ -86,6 +89,10 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 }
 
 func (m *Manager) observeTask(old, task *ledgerpb.Task) {
+	if old == nil || task == nil {
+		m.countConsumer(task, 1)
+		m.countConsumer(old, -1)
+	}
 	if task.GetMove() != nil {
 		m.moveCount++
 	}
@@ -115,7 +122,7 @@ func (m *Manager) observeObject(old, object *ledgerpb.Object) {
 	case !m.isFullyReplicated(object):
 		m.repairs.schedule(object.Id, 0)
 	case object.ExpiresAt != 0:
-		m.repairs.schedule(object.Id, getExpiry(object))
+		m.repairs.schedule(object.Id, m.getExpiry(object))
 	default:
 		m.repairs.remove(object.Id)
 	}

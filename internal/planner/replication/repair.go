@@ -104,7 +104,7 @@ func (m *Manager) repairObject(now int64, id uint64) {
 	isWaiting := false
 	switch {
 	case m.state.IsReconciling():
-	case getExpiry(old) <= now:
+	case m.getExpiry(old) <= now:
 		object.Deleted = true
 	case hasObsoleteState(old):
 		releaseState(object)
@@ -119,7 +119,7 @@ func (m *Manager) repairObject(now int64, id uint64) {
 	if !proto.Equal(object, old) && m.committer.Commit(transaction) == nil {
 		return
 	}
-	dueTime := getExpiry(old)
+	dueTime := m.getExpiry(old)
 	if !isWaiting && !m.isFullyReplicated(old) {
 		dueTime = min(dueTime, now+repairRetryDelay)
 	}
@@ -129,8 +129,8 @@ func (m *Manager) repairObject(now int64, id uint64) {
 }
 
 // getExpiry returns when the object is deleted, or timeline.Forever.
-func getExpiry(object *ledgerpb.Object) int64 {
-	if object.ExpiresAt == 0 {
+func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
+	if object.ExpiresAt == 0 || m.consumerCounts[object.Id] > 0 {
 		return timeline.Forever
 	}
 	return max(object.ExpiresAt, object.PinnedUntil)

@@ -1,0 +1,173 @@
+package planner
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+var taskUpdated = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_UPDATED}
+
+func refuseAmendment(task *ledgerpb.Task, format string, arguments ...any) *ledgerpb.Result {
+	return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "task %q was not changed: "+format, append([]any{task.RequestId}, arguments...)...)
+}
+
+// refuseRejection returns the refusal of a change whose result, task, is a rejection.
+func refuseRejection(task *ledgerpb.Task) *ledgerpb.Result {
+	switch decision := task.Decision; decision.Reason {
+	case umbrav1.ReasonCode_REASON_CODE_DEPENDENCY_FAILED:
+		return refuseAmendment(task, "its dependency %q did not succeed", decision.Dependency)
+	case umbrav1.ReasonCode_REASON_CODE_EXCEEDS_CELL_CAPACITY, umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL, umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
+		return refuseAmendment(task, "it would be rejected with %s", decision.Reason)
+	}
+	return refuseAmendment(task, "it could not finish by deadline=%s", formatTime(task.Spec.Deadline))
+}
+
+func formatTime(unixMilliseconds int64) string {
+	return time.UnixMilli(unixMilliseconds).UTC().Format(time.RFC3339)
+}
+
+func formatStatus(task *ledgerpb.Task) string {
+	return strings.ToLower(strings.TrimPrefix(task.Status.String(), "STATUS_"))
+}
+
+// amendSpec applies the command's changes to the spec of task, a new record. It returns a refusal, or nil.
+func (p *Planner) amendSpec(now int64, task *ledgerpb.Task, command *ledgerpb.AmendCommand) *ledgerpb.Result {
+	if refusal := checkPins(now, command.SubmissionDeadline); refusal != nil {
+		return refusal
+	}
+	changes, present := command.Changes, ledger.GetAmendment(task.Spec)
+	amended := &ledgerpb.Amendment{
+		Deadline: cmp.Or(changes.GetDeadline(), present.Deadline), Priority: cmp.Or(changes.GetPriority(), present.Priority),
+		MaxDuration: cmp.Or(changes.GetMaxDuration(), present.MaxDuration), MayOverrun: present.MayOverrun && changes.GetMaxDuration() == 0,
+	}
+	if proto.Equal(amended, present) {
+		return nil
+	}
+	spec := ledger.ReviseSpec(task)
+	spec.Original = cmp.Or(spec.Original, present)
+	ledger.ApplyAmendment(spec, amended)
+	if grantedTime := ledger.ComputeTotalWork(task)/spec.Power - ledger.OverrunGrace; !spec.MayOverrun && spec.MaxDuration < max(spec.Duration, grantedTime) {
+		return refuseAmendment(task, "max_duration is less than the %v that it has been granted", time.Duration(max(spec.Duration, grantedTime))*time.Millisecond)
+	}
+	if cause, isExceeded := p.checkQuotaSize(task); isExceeded {
+		return refuseAmendment(task, "it would be rejected with %s", cause.Reason)
+	}
+	return nil
+}
+
+// updateTask commits a changed spec with the task's next decision.
+func (p *Planner) updateTask(now int64, command *ledgerpb.AmendCommand) *ledgerpb.Result {
+	if finished := p.finishedTasks[command.Key.GetRequestId()]; finished != nil {
+		return refuseAmendment(finished, "its state is %s, which is final", formatStatus(finished))
+	}
+	old, refusal := p.findTask(command.Key)
+	if refusal != nil {
+		return refusal
+	}
+	task := lifecycle.CopyTask(old)
+	if refusal := p.amendSpec(now, task, command); refusal != nil {
+		return refusal
+	}
+	if task.Spec == old.Spec {
+		return &ledgerpb.Result{Task: old}
+	}
+	plannedEnd := max(lifecycle.GetReservationEnd(task), lifecycle.GetReservationEnd(&ledgerpb.Task{Reservation: task.Move.GetReservation()}))
+	isShortened := task.Spec.Deadline < old.Spec.Deadline
+	var displaced []*ledgerpb.Task
+	switch {
+	case ledger.IsStarted(task) && isShortened && task.Spec.Deadline < max(now, plannedEnd):
+		return refuseAmendment(task, "it has started, and is planned to run until %s", formatTime(max(now, plannedEnd)))
+	case ledger.IsStarted(task) && isShortened && lifecycle.ComputeUncoveredWork(task) > 0 && now >= lifecycle.ComputeExpiry(task):
+		return refuseRejection(task)
+	case ledger.IsStarted(task):
+		restateDecision(now, task)
+	case ledger.HasAdvanceReservation(task) && plannedEnd+lifecycle.MinFinishMargin <= task.Spec.Deadline && task.Spec.Priority <= old.Spec.Priority:
+		lifecycle.DecideTask(now, task, taskUpdated)
+	case ledger.HasAdvanceReservation(task) || task.StartedAt != 0:
+		// The retry that follows at once can use the window that this releases.
+		lifecycle.ReleaseCell(now, task)
+		lifecycle.DeferOrReject(now, task, taskUpdated)
+	default:
+		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
+	}
+	if ledger.IsFinished(task) {
+		return refuseRejection(task)
+	}
+	return p.committer.CommitResult(p.committer.NewTransaction(now, append(displaced, task)...), &ledgerpb.Result{Task: task})
+}
+
+// restateDecision gives task, a new record of a started task, a decision with the same grant. A deferral keeps its reason, which still holds.
+func restateDecision(now int64, task *ledgerpb.Task) {
+	decision := proto.CloneOf(task.Decision)
+	decision.Version++
+	decision.DecidedAt = now
+	if ledger.IsAccepting(decision.Outcome) {
+		decision.Reason, decision.Resource = taskUpdated.Reason, taskUpdated.Resource
+		decision.Requested, decision.Available = 0, 0
+	}
+	task.Decision = decision
+}
+
+// requeueTask returns a failed or rejected task to the live state, with its id, its checkpoint and its next decision.
+func (p *Planner) requeueTask(now int64, command *ledgerpb.AmendCommand) *ledgerpb.Result {
+	finished := p.finishedTasks[command.Key.GetRequestId()]
+	if finished == nil {
+		live, refusal := p.findTask(command.Key)
+		return cmp.Or(refusal, refuseAmendment(&ledgerpb.Task{RequestId: live.GetRequestId()}, "it has not finished"))
+	}
+	owner := p.getTenant(finished.Tenant)
+	switch {
+	case !ledger.IsRequeueable(finished):
+		return refuseAmendment(finished, "its state is %s, expected failed or rejected", formatStatus(finished))
+	case p.state.IsReconciling() || p.dependencies.HasMarker(finished.Id):
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the shard is being restored, or is still rejecting the tasks that depend on %q", finished.RequestId)
+	}
+	predecessor := ledger.ReplaceSpec(finished, nil)
+	if predecessor.Epoch != 0 {
+		// A restore may have lost an earlier requeue, and the epochs that followed it.
+		predecessor.Epoch = max(predecessor.Epoch, p.state.Policy().EpochFloor)
+	}
+	task := lifecycle.ReopenTask(now, ledger.ReplaceSpec(predecessor, finished.Spec))
+	if refusal := cmp.Or(p.checkLiveTasks(owner), p.amendSpec(now, task, command)); refusal != nil {
+		return refusal
+	}
+	displaced, refusal := p.readmitTask(now, task, owner)
+	switch {
+	case refusal != nil:
+		return refusal
+	case ledger.IsFinished(task):
+		return refuseRejection(task)
+	}
+	transaction := p.committer.NewTransaction(now, append(displaced, task)...)
+	transaction.RequeuedTask = predecessor
+	if refusal := p.replicas.ReopenObject(transaction, task); refusal != nil {
+		return refusal
+	}
+	return p.committer.CommitResult(transaction, &ledgerpb.Result{Task: task})
+}
+
+// readmitTask decides task, a result of lifecycle.ReopenTask. One that has run before is placed by the retry that follows at once.
+func (p *Planner) readmitTask(now int64, task *ledgerpb.Task, owner *tenant) ([]*ledgerpb.Task, *ledgerpb.Result) {
+	if task.StartedAt == 0 {
+		return p.admitWithDependencies(now, task, owner)
+	}
+	if task.Spec.Pipeline != nil {
+		if refusal := p.resolveDependencies(now, task); refusal != nil || ledger.IsFinished(task) {
+			return nil, refusal
+		}
+	}
+	if now < task.Spec.Deadline && task.WorkDone >= ledger.ComputeTotalWork(task) && !extendWork(now, task) {
+		return nil, refuseAmendment(task, "its checkpoint has used all of max_duration=%v", time.Duration(task.Spec.MaxDuration)*time.Millisecond)
+	}
+	lifecycle.DeferOrReject(now, task, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_TASK_REQUEUED})
+	return nil, nil
+}

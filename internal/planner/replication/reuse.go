@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+)
+
+// This file keeps the object of a finished task for later use: as an input of others, or by the task itself.
+
+// countConsumer adds the inputs of task, which may be nil, to consumerCounts, multiplied by sign.
+func (m *Manager) countConsumer(task *ledgerpb.Task, sign int) {
+	if task.GetSpec().GetPipeline() == nil {
+		return
+	}
+	for _, input := range task.Spec.Inputs {
+		id := input.TaskId
+		m.consumerCounts[id] += sign
+		if m.consumerCounts[id] != 0 {
+			continue
+		}
+		delete(m.consumerCounts, id)
+		if object := m.state.Object(id); object.GetExpiresAt() != 0 {
+			m.repairs.schedule(id, object.ExpiresAt)
+		}
+	}
+}
+
+// ReopenObject adds to the transaction the object from which task, the new record of a requeued task, resumes. It returns a refusal, or nil.
+func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb.Task) *ledgerpb.Result {
+	old, content := m.state.Object(task.Id), task.Checkpoint.GetContent()
+	if ledger.HasData(content) && (old == nil || len(old.Content.GetStateTree()) < len(content.StateTree)) {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "the checkpoint of task %q is no longer stored; submit it under a new request_id", task.RequestId)
+	}
+	if old == nil {
+		return nil
+	}
+	object := m.IncludeObject(transaction, task)
+	object.ExpiresAt, object.KeepsState = 0, false
+	object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytes(task.Spec))
+	for _, replica := range object.Replicas {
+		if growth := object.ReservedBytes - old.ReservedBytes; growth > max(0, m.state.Cell(replica.Cell).GetVacancy().Storage) {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "cell %q holds the checkpoint of task %q, and lacks %d bytes of storage for the next", replica.Cell, task.RequestId, growth)
+		}
+	}
+	return nil
+}

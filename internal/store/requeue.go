@@ -1,0 +1,69 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// A requeued task becomes live again under its id, although tableExpiry already lists its rows.
+// Those lists are not edited. Its row in tableRequeues has the time from which a list is valid for it.
+
+// IsRetained reports whether no replica can have deleted the finished task by the ledger time now.
+func IsRetained(task *ledgerpb.Task, policy *ledgerpb.Policy, now int64) bool {
+	return now < task.FinishedAt+getRetention(policy)
+}
+
+// reopenTask undoes the end of finished, a record without its spec.
+func (w *writer) reopenTask(finished *ledgerpb.Task) {
+	for _, table := range finishedTables {
+		w.rows.delete(makeNumberKey(table, finished.Id))
+	}
+	w.usage.countTask(finished, -1)
+	w.expiry.postponeTask(&w.rows, finished.Id, math.MaxInt64)
+}
+
+// postponeTask makes expiry ignore the task in the lists up to time.
+func (e *expiryTable) postponeTask(rows *rowBuffer, id uint64, time int64) {
+	e.postponedUntil[id] = time
+	rows.put(makeNumberKey(tableRequeues, id), binary.BigEndian.AppendUint64(nil, uint64(time)))
+}
+
+// isPostponed reports whether the list of listTime must keep the row with key, which ends with a task's id.
+func (e *expiryTable) isPostponed(key []byte, listTime int64) bool {
+	return len(e.postponedUntil) > 0 && listTime <= e.postponedUntil[parseLastNumber(key)]
+}
+
+func (s *Store) loadPostponements() (map[uint64]int64, error) {
+	times := map[uint64]int64{}
+	return times, s.scanRows(makeNumberKey(tableRequeues), nil, func(key, value []byte) (bool, error) {
+		times[parseLastNumber(key)] = int64(parseLastNumber(value))
+		return true, nil
+	})
+}
+
+// readRequeuedTask reads one snapshot of taskTables, and so finds a task that a requeue moves against their order.
+func (s *Store) readRequeuedTask(id uint64) (task *ledgerpb.Task, err error) {
+	err = s.readSnapshot(listTableBounds(taskTables, id), func(iterators []*pebble.Iterator) (err error) {
+		for index, iterator := range iterators {
+			if iterator.SeekGE(makeNumberKey(taskTables[index], id)) {
+				task, err = s.decodeTask(id, iterator.Value())
+				break
+			}
+		}
+		return err
+	})
+	return task, err
+}
+
+// getPredecessor returns the record that the task with the given index in the change's transaction replaces, or nil.
+func getPredecessor(change *ledger.Change, index int) *ledgerpb.Task {
+	if requeued := change.Transaction.RequeuedTask; requeued != nil && requeued.Id == change.Transaction.Tasks[index].Id {
+		return requeued
+	}
+	return change.Tasks[index].Old
+}
