@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/kobalt-orbital/umbra/internal/base/filetree"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 )
 
 // minFreeBytes is what a job needs beside its state, for its logs and outputs.
@@ -34,7 +35,7 @@ func measureFreeSpace(directory string) (int64, error) {
 // program that meets a full disk just exits with an error, and it may have removed its partial files by then.
 func (w *workspace) findSpaceShortage() (string, error) {
 	freeBytes, err := measureFreeSpace(w.directory)
-	neededBytes := minFreeBytes + w.job.Task.Spec.StateBytes
+	neededBytes := minFreeBytes + ledger.GetCheckpointBytes(w.job.Task.Spec)
 	if err != nil || freeBytes >= neededBytes {
 		return "", err
 	}

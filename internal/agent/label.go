@@ -12,10 +12,11 @@ import (
 // holder, which has no record of the task, what it holds. An artifact has no
 // label, and neither has a pre-copy, from which nothing may resume.
 type snapshotLabel struct {
-	Tenant      string `json:"tenant"`
-	RequestID   string `json:"request_id"`
-	WorkDone    int64  `json:"work_done"`
-	OutputCount uint64 `json:"output_count"`
+	Tenant      string          `json:"tenant"`
+	RequestID   string          `json:"request_id"`
+	WorkDone    int64           `json:"work_done"`
+	OutputCount uint64          `json:"output_count"`
+	Image       *ledgerpb.Image `json:"image,omitempty"`
 }
 
 func readLabel(snapshot checkpoint.Snapshot) (label snapshotLabel, exists bool) {

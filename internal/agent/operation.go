@@ -74,7 +74,8 @@ func describeSnapshot(snapshot checkpoint.Snapshot) *ledgerpb.Content {
 		StateBytes: snapshot.State.Bytes, ResultBytes: snapshot.Result.Bytes,
 	}
 	if snapshot.State.Exists() {
-		content.StateTree = snapshot.State.Digest[:]
+		label, _ := readLabel(snapshot)
+		content.StateTree, content.Image = snapshot.State.Digest[:], label.Image
 	}
 	if snapshot.Result.Exists() {
 		content.ResultTree = snapshot.Result.Digest[:]

@@ -204,10 +204,14 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	}
 	request, savedWork := w.planCapture(operation)
 	request.OnRead = resume
+	if ledger.HasProcessLayout(task.Spec) {
+		request.StableDirectory = driver.ImageDirectoryName
+	}
 	if isPrecopy {
 		resume()
 	} else if request.Metadata, err = json.Marshal(snapshotLabel{
 		Tenant: task.Tenant, RequestID: task.RequestId, WorkDone: savedWork, OutputCount: operation.OutputCount + uint64(len(result.Outputs)),
+		Image: w.describeImage(request),
 	}); err != nil {
 		return err
 	}
@@ -229,14 +233,14 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 // needsPrecapture reports whether the operation pauses a program that could otherwise run, to capture its state.
 func needsPrecapture(operation *core.Operation) bool {
 	spec := operation.Task.Spec
-	return operation.Purpose >= core.PurposePeriodic && spec.Exec != nil && ledger.GetCheckpointMode(spec) != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
+	return operation.Purpose >= core.PurposePeriodic && spec.Exec != nil && ledger.GetPresentMode(operation.Task) != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT
 }
 
 func computeMaxCaptureBytes(spec *ledgerpb.Spec) int64 {
 	if spec.Exec == nil {
 		return 0
 	}
-	return maxInflation*spec.StateBytes + maxResultBytes
+	return maxInflation*ledger.GetCheckpointBytes(spec) + maxResultBytes
 }
 
 // planCapture chooses the trees to capture of a paused instance, and returns the work that their state covers.
@@ -261,6 +265,20 @@ func (w *workspace) planCapture(operation *core.Operation) (request checkpoint.C
 		request.State = w.state
 	}
 	return request, operation.WorkDone
+}
+
+// describeImage returns the image in the state tree that request captures or repeats. It is nil except in process mode.
+func (w *workspace) describeImage(request checkpoint.CaptureRequest) *ledgerpb.Image {
+	imaging, isImaging := w.instance.(driver.Imaging)
+	if !isImaging || !ledger.HasProcessLayout(w.job.Task.Spec) {
+		return nil
+	}
+	image, failure := imaging.DescribeImage()
+	if request.RepeatStateOf != nil {
+		snapshot, _ := w.cell.store.GetSnapshot(request.Object, *request.RepeatStateOf) // The capture fails without it, unless it is the empty tree.
+		image = describeSnapshot(snapshot).Image
+	}
+	return &ledgerpb.Image{EngineId: image.GetEngineId(), IsOptional: image.GetIsOptional(), Failure: core.SanitizeMessage(failure)}
 }
 
 func (w *workspace) remove(keepsLogs bool) (err error) {

@@ -29,6 +29,8 @@ type CaptureRequest struct {
 	// OnRead, if set, is called once the directories have been read and may change
 	// again, which is before the version is synced and verified.
 	OnRead func()
+	// StableDirectory, if set, is a directory at the top of State that stays unchanged until Capture returns. It is read after OnRead.
+	StableDirectory string
 	// If PartCount exceeds 1, the PartCount-1 sequences before Version are stored as
 	// parts of State (see [Snapshot.IsPart]), and OnPart is called with each.
 	PartCount int
@@ -97,8 +99,10 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 		if err == nil && tree.kind == StateTree {
 			err = tree.captureParts(ctx, request)
 		}
-		if err == nil {
-			manifests[tree.kind], err = tree.captureFiles(ctx, request.RequiresUnchangedState && tree.kind == StateTree)
+		if err == nil && tree.kind == StateTree {
+			err = tree.captureUnstableFiles(ctx, request.StableDirectory, request.RequiresUnchangedState)
+		} else if err == nil {
+			err = tree.captureUnstableFiles(ctx, "", false)
 		}
 	}
 	if err != nil {
@@ -106,6 +110,12 @@ func (w *writer) writeVersion(ctx context.Context, request CaptureRequest, trees
 	}
 	if request.OnRead != nil {
 		request.OnRead()
+	}
+	for _, tree := range trees {
+		manifests[tree.kind], err = tree.captureFiles(ctx)
+		if err != nil {
+			return Snapshot{}, err
+		}
 	}
 	captured, err := newRecord(request.Object, request.Version, request.Metadata, manifests)
 	if err != nil {

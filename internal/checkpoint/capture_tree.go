@@ -170,19 +170,40 @@ func (t *treeCapture) countExtents(extents []extent) error {
 	return nil
 }
 
+// captureUnstableFiles captures the remaining segments, except those below stableDirectory.
+func (t *treeCapture) captureUnstableFiles(ctx context.Context, stableDirectory string, requiresUnchanged bool) error {
+	var stable []capturedSegment
+	t.segments = slices.DeleteFunc(t.segments, func(part capturedSegment) bool {
+		top := &part.file.entry
+		for stableDirectory != "" && top.parent != nil {
+			top = top.parent
+		}
+		isStable := top.name == stableDirectory
+		if isStable {
+			stable = append(stable, part)
+		}
+		return isStable
+	})
+	err := t.captureSegments(ctx, len(t.segments))
+	t.segments = stable
+	if err != nil || !requiresUnchanged {
+		return err
+	}
+	if err := t.requireUnchanged(ctx); err != nil {
+		return err
+	}
+	if len(t.newManifest().entries) < len(t.entries) {
+		return fmt.Errorf("a file was replaced: %w", ErrChanged)
+	}
+	return nil
+}
+
 // captureFiles captures the remaining segments, and returns the tree's manifest.
-func (t *treeCapture) captureFiles(ctx context.Context, requiresUnchanged bool) (*manifest, error) {
+func (t *treeCapture) captureFiles(ctx context.Context) (*manifest, error) {
 	if err := t.captureSegments(ctx, len(t.segments)); err != nil {
 		return nil, err
 	}
 	captured := t.newManifest()
-	if requiresUnchanged {
-		if err := t.requireUnchanged(ctx); err != nil {
-			return nil, err
-		} else if len(captured.entries) < len(t.entries) {
-			return nil, fmt.Errorf("a file was replaced: %w", ErrChanged)
-		}
-	}
 	cache := &fileCache{chunkSize: t.chunkSize, chunkDigests: map[fingerprint][]extent{}}
 	for _, e := range t.entries {
 		if len(e.extents) > 0 && t.isCacheable(e) && !t.isRemoved(&e.entry) {

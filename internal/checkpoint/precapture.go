@@ -52,7 +52,7 @@ func (o *object) storeChunks(ctx context.Context, state *Source, maxBytes int64)
 	defer w.close()
 	tree.writer, tree.quota = w, &byteQuota{limit: maxBytes}
 	tree.priority = math.MaxInt64
-	if _, err := tree.captureFiles(ctx, false); err != nil {
+	if _, err := tree.captureFiles(ctx); err != nil {
 		return 0, err
 	}
 	if err := w.flush(); err != nil {

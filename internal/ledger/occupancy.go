@@ -37,7 +37,7 @@ func (c *Cell) GetVacancy() timeline.Load {
 // ComputeReservedBytes returns the storage that each replica of a job reserves:
 // the acknowledged version, its successor in transit, and the inputs.
 func ComputeReservedBytes(spec *ledgerpb.Spec) int64 {
-	byteCount := 2 * spec.StateBytes
+	byteCount := 2 * GetCheckpointBytes(spec)
 	for _, input := range spec.Inputs {
 		byteCount += input.SizeBytes
 	}

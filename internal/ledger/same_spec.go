@@ -40,5 +40,8 @@ func normalizeSpec(spec *ledgerpb.Spec) *ledgerpb.Spec {
 	if spec.GetExec() != nil {
 		normalized.CheckpointMode = cmp.Or(GetCheckpointMode(spec), umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
 	}
+	if spec.GetIsModeDefault() { // The mode depends on the fleet at the time of the first submission.
+		normalized.CheckpointMode, normalized.IsModeDefault = umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT, false
+	}
 	return normalized
 }

@@ -24,7 +24,7 @@ func (p *Planner) newTask(now int64, command *ledgerpb.SubmitCommand) (*ledgerpb
 	task.Id = p.state.Sequence() + 1
 	task.Tenant = command.Tenant
 	task.RequestId = command.RequestId
-	task.Spec = command.Spec
+	task.Spec = p.fleet.chooseCheckpointMode(now, command.Spec)
 	task.Revision = 1
 	task.Status = ledgerpb.Status_STATUS_PENDING
 	task.SubmittedAt = now

@@ -160,13 +160,13 @@ func (p *Planner) computeMoveAllowance(task *ledgerpb.Task, cell *cellEntry) int
 	if task.StartedAt != 0 || spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || p.isBacklogShort() || !p.fleet.isLarge(spec) {
 		return 0
 	}
-	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, spec.StateBytes), computeInitialSlack(task)/2)
+	return min(moveAllowanceFactor*p.replicas.EstimateTransferTime(cell.name, ledger.GetCheckpointBytes(spec)), computeInitialSlack(task)/2)
 }
 
 // checkHost returns why cell cannot have an instance of the task, whatever is free there.
 func (p *Planner) checkHost(task *ledgerpb.Task, cell *cellEntry) (lifecycle.Cause, bool) {
 	isEligible := cell.isSchedulable && (task.Spec.Exec == nil || cell.Record.Agent.GetExecUnavailable() == "") &&
-		ledger.CanHost(cell.Record, task) && !p.isAvoided(task, cell) && p.replicas.CanRestore(task, cell.Cell)
+		ledger.CanHost(cell.Record, task) && !p.isAvoided(task, cell) && p.replicas.CanRestore(task, cell.Cell) && p.fleet.canRestoreImage(p.getTime(), task, cell)
 	return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}, !isEligible
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -51,6 +52,7 @@ type fleet struct {
 	placementBatch placementBatch
 	// sampleCount numbers the calls of sampleCells.
 	sampleCount uint64
+	engines     engineIndex
 }
 
 // pool is the fleet or one platform: the cells that a task may use, and the tasks that wait for them.
@@ -141,6 +143,9 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if record.Liveness != old.GetLiveness() {
 		entry.connectedAt = now
 	}
+	if record.Agent.GetBootId() != old.GetAgent().GetBootId() || lifecycle.HasAvailabilityChanged(old, record) {
+		f.engines.expiresAt = 0
+	}
 	f.setRating(entry, computeRating(record))
 	if old == nil {
 		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
@@ -157,6 +162,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 func (f *fleet) removeCell(name string) {
 	entry := f.cells.Get(name)
 	f.cells.Delete(name)
+	f.engines.expiresAt = 0
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
 	f.cancelVisit(entry)

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
@@ -65,5 +66,5 @@ func (p *Planner) isRelocatable(now int64, task, incoming *ledgerpb.Task) bool {
 	}
 	expiry := spec.Deadline - max(lifecycle.RejectionMargin, lifecycle.ComputeRemainingWork(now, task)/spec.Power+p.margins.computeFinishMargin(task))
 	return now+minRelocationSlack+p.margins.estimateHandoffTime(spec) < expiry &&
-		p.replicas.EstimateTransferTime(task.Cell, spec.StateBytes+lifecycle.SumInputBytes(spec)) <= maxRelocationWireTime
+		p.replicas.EstimateTransferTime(task.Cell, ledger.GetCheckpointBytes(spec)+lifecycle.SumInputBytes(spec)) <= maxRelocationWireTime
 }

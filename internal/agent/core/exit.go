@@ -33,7 +33,7 @@ func (c *Cell) NotifyExit(now int64, taskID, epoch uint64, ended driver.Exit) {
 	if j == nil || j.epoch != epoch {
 		return
 	}
-	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted}
+	exit := &ledgerpb.ExitReport{ExitCode: ended.Code, Failure: ended.Failure, Interrupted: ended.Interrupted, EngineFault: ended.EngineFault}
 	switch j.phase {
 	case phaseStarting:
 		j.exit = exit

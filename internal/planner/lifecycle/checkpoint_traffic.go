@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"cmp"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -15,7 +16,7 @@ const (
 
 // ComputeDirtyBytes returns the bytes that a job is expected to rewrite in one checkpoint interval.
 func ComputeDirtyBytes(spec *ledgerpb.Spec) int64 {
-	return spec.StateBytes / 1000 * spec.DirtyMillionths / 1000
+	return ledger.GetCheckpointBytes(spec) / 1000 * spec.DirtyMillionths / 1000
 }
 
 // ComputePeriodicRate returns the mean bytes per second of a job's periodic
@@ -25,7 +26,7 @@ func ComputePeriodicRate(spec *ledgerpb.Spec, interval int64) int64 {
 		return 0
 	}
 	dirtyBytes := ComputeDirtyBytes(spec)
-	return spec.StateBytes*1000/spec.Duration + max(0, dirtyBytes*1000/interval-dirtyBytes*1000/spec.Duration)
+	return ledger.GetCheckpointBytes(spec)*1000/spec.Duration + max(0, dirtyBytes*1000/interval-dirtyBytes*1000/spec.Duration)
 }
 
 // GetDesiredInterval returns the checkpoint interval that the task gets from idle backplanes.
