@@ -36,7 +36,7 @@ func (s *State) checkTask(transaction *ledgerpb.Transaction, old, task *ledgerpb
 	if s.IsReconciling() && !IsStarted(old) && CompareVersions(task.Checkpoint.GetContent(), old.GetCheckpoint().GetContent()) > 0 {
 		return nil
 	}
-	return checkCheckpoint(transaction, old, task)
+	return cmp.Or(checkCheckpoint(transaction, old, task), checkPoints(old, task))
 }
 
 func (s *State) checkIdentity(transaction *ledgerpb.Transaction, old, task *ledgerpb.Task) error {
@@ -138,7 +138,7 @@ func (s *State) checkEpoch(old, task *ledgerpb.Task) error {
 		expectedEpoch = s.GetNextEpoch(old)
 	case wasStarted && task.Cell != old.Cell:
 		expectedEpoch++
-		if task.Cell != old.Move.GetTarget() || !isNewCheckpoint(old, task) {
+		if task.Cell != old.Move.GetTarget() || !isNewCheckpoint(old, task) && !isHandedOffAsPoint(old, task) {
 			return fmt.Errorf("from %q to %q: %w", old.Cell, task.Cell, ErrUnverifiedTransfer)
 		}
 	case wasStarted && task.Epoch > old.Epoch:

@@ -164,8 +164,11 @@ func (p *Planner) FindPlacement(now int64, task *ledgerpb.Task, remainingWork, e
 	return lifecycle.Placement{Cell: search.best.Cell, Profile: lifecycle.ToSegments(search.getProfile())}, true
 }
 
-// listPreferredCells returns the cells that hold the task's checkpoint, or else those that its spec prefers or that have its inputs.
+// listPreferredCells returns the cells that hold the task's resume point, or else those that its spec prefers or that have its inputs.
 func (p *Planner) listPreferredCells(task *ledgerpb.Task) []string {
+	if points := ledger.GetPoints(task); len(points) > 0 {
+		return points[len(points)-1].Holders
+	}
 	if !ledger.HasData(task.Checkpoint.GetContent()) {
 		if len(task.Spec.Cells) > 0 {
 			return task.Spec.Cells
@@ -188,7 +191,7 @@ func (p *Planner) assignProfile(now int64, task *ledgerpb.Task, cell *cellEntry,
 		return
 	}
 	task.Cell, task.Reservation = cell.name, lifecycle.ToSegments(profile)
-	task.CheckpointInterval = p.replicas.ChooseCheckpointInterval(task.Spec, cell.Cell)
+	p.replicas.PlanSaves(task, cell.Cell)
 	task.StorageCells = nil
 	if lifecycle.IsImmediate(now, profile[0].Start) {
 		p.startInstance(now, task, cell)

@@ -340,3 +340,6 @@ type (
 		exitCode int32
 	}
 )
+
+// SetUpgradeCheck sets the function that reports whether every server knows the records that followed release 0.1.0. By default they all do.
+func (p *Planner) SetUpgradeCheck(isUpgraded func() bool) { p.replicas.IsUpgraded = isUpgraded }

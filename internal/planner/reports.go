@@ -80,7 +80,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 			lifecycle.RecordFailedResume(now, task)
 		}
 		if !report.Interrupted {
-			task.DiscardedWork += max(0, task.WorkDone-task.Checkpoint.GetWorkDone())
+			task.DiscardedWork += max(0, task.WorkDone-ledger.GetResumePoint(task).GetWorkDone())
 		}
 		lifecycle.ReleaseCell(now, task)
 		p.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)
@@ -100,9 +100,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 
 // canRetry reports whether a failed task has attempts left, and time to repeat the work since its checkpoint.
 func (p *Planner) canRetry(now int64, task *ledgerpb.Task) bool {
-	restarted := &ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}
-	lifecycle.TrimOverrun(restarted, restarted.WorkDone)
-	return task.FailedAttempts < task.Spec.MaxAttempts && now < lifecycle.ComputeExpiry(restarted)
+	return task.FailedAttempts < task.Spec.MaxAttempts && computeRestartSlack(now, task) > 0
 }
 
 // failUnreportedTasks fails the started tasks of a connected cell that have reported
@@ -125,7 +123,7 @@ func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 	}
 }
 
-// acknowledgeCheckpoint commits a checkpoint with its outputs. The final
+// acknowledgeCheckpoint commits a checkpoint with its outputs, or records a recovery point. The final
 // checkpoint of a move commits together with the transfer, or aborts a move that would cost the deadline.
 func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
 	old, refusal := p.committer.FindInstance(cellName, report.Instance)
@@ -135,7 +133,7 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	if report.MoveAttempt != 0 && report.MoveAttempt != old.Move.GetAttempt() {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "move attempt=%d, current attempt=%d", report.MoveAttempt, old.Move.GetAttempt())
 	}
-	if report.MoveAttempt == 0 && proto.Equal(report.Checkpoint.GetContent(), old.Checkpoint.GetContent()) {
+	if report.MoveAttempt == 0 && proto.Equal(report.Checkpoint.GetContent(), ledger.GetResumePoint(old).GetContent()) {
 		return &ledgerpb.Result{}
 	}
 	if report.MoveAttempt != 0 && lifecycle.IsHandoffTooStale(now, old, report.Checkpoint.GetWorkDone()) {
@@ -145,13 +143,15 @@ func (p *Planner) acknowledgeCheckpoint(now int64, cellName string, report *ledg
 	task.TransferredBytes += report.TransferredBytes
 	task.Usage = cmp.Or(report.Usage, task.Usage)
 	transaction := p.committer.NewTransaction(now, task)
-	if refusal := p.replicas.AddCheckpoint(transaction, task, report.Checkpoint, report.Receipts); refusal != nil {
+	if refusal := p.replicas.SaveVersion(transaction, task, report); refusal != nil {
 		return refusal
 	}
 	if report.MoveAttempt != 0 {
 		if refusal := p.migrations.TransferOwnership(transaction, task); refusal != nil {
 			return refusal
 		}
+	} else {
+		p.replicas.ReplanSaves(now, task)
 	}
 	return p.committer.CommitResult(transaction, &ledgerpb.Result{})
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
@@ -48,7 +49,7 @@ func planRestart(now int64, task *ledgerpb.Task, report *ledgerpb.ExitReport) bo
 
 // computeRestartSlack returns for how long the task could wait before it repeats the work since its checkpoint.
 func computeRestartSlack(now int64, task *ledgerpb.Task) int64 {
-	return lifecycle.ComputeExpiry(&ledgerpb.Task{Spec: task.Spec, ExtraWork: task.ExtraWork, WorkDone: task.Checkpoint.GetWorkDone()}) - now
+	return lifecycle.ComputeRestartExpiry(task, ledger.GetResumePoint(task)) - now
 }
 
 // getReadyTime returns the time before which the task, which has no reservation, does not wait for free load.

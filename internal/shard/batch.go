@@ -10,7 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/store"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
 )
@@ -138,7 +137,7 @@ func (c *Core) applyTransactions(chunk [][]byte, changes []*ledger.Change) (_ []
 		change.Encoded = chunk[index]
 		c.planner.Observe(change)
 		if transaction.RewindsTime {
-			c.planner = planner.New(c.state)
+			c.resetPlanner()
 		}
 		c.finished.add(transaction)
 		changes = append(changes, change)

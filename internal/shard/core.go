@@ -221,7 +221,7 @@ func (c *Core) countUnwritten() int { return int(c.committedSequence - c.store.W
 
 func (c *Core) loadState() error {
 	c.state = ledger.NewState()
-	c.planner = planner.New(c.state)
+	c.resetPlanner()
 	// Jobs that are still running have the earlier publisher.
 	c.publisher = newPublisher()
 	position, err := c.store.Load(func(records *ledgerpb.Transaction) {
@@ -278,4 +278,10 @@ func (c *Core) stepDown() {
 			c.queues[class].pop().call.finish(ErrNotLeader)
 		}
 	}
+}
+
+// resetPlanner replaces the planner with one that has observed the present state.
+func (c *Core) resetPlanner() {
+	c.planner = planner.New(c.state)
+	c.planner.SetUpgradeCheck(func() bool { return c.isUpgraded() })
 }

@@ -2,8 +2,6 @@ package shard
 
 import (
 	"time"
-
-	"github.com/kobalt-orbital/umbra/internal/planner"
 )
 
 // maxLedgerLead is the milliseconds by which ledger time may be ahead of the servers' clocks, and wait for them.
@@ -16,7 +14,7 @@ func (c *Core) handleClockRewind() {
 	if !isRewound && max(c.lastMaintenanceTime, c.firstTickTime)-c.getTime() <= maxLedgerLead {
 		return
 	}
-	c.planner = planner.New(c.state)
+	c.resetPlanner()
 	c.pipeline.lastProposalTime = 0
 	c.cutStartTime = 0
 	c.firstTickTime = 0

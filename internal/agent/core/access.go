@@ -52,7 +52,7 @@ func (c *Cell) RecordReceived(objectID uint64, content *ledgerpb.Content) {
 	if ledger.CompareVersions(content, o.received) > 0 {
 		o.received = content
 	}
-	if !o.isPresent && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
+	if !o.acknowledged.isPresent && ledger.CompareVersions(content, o.record.GetContent()) == 0 {
 		c.invalidateCheck(o)
 	}
 	c.wakeJob(objectID)
@@ -82,7 +82,7 @@ func (c *Cell) SuspectObject(objectID uint64) {
 // RecheckObject records that a read of the object has missed a version, which
 // may only have been superseded.
 func (c *Cell) RecheckObject(objectID uint64) {
-	if o := c.findObject(objectID); o != nil && o.isPresent {
+	if o := c.findObject(objectID); o != nil && o.hasVersion() {
 		c.invalidateCheck(o)
 	}
 }

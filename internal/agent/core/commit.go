@@ -14,6 +14,7 @@ import (
 // An instance has at most one commit, which bounds its unacknowledged data.
 type commit struct {
 	purpose    Purpose
+	level      level
 	isCaptured bool
 	// content is nil for an exit without a result.
 	content *ledgerpb.Content
@@ -46,7 +47,7 @@ func (c *Cell) RequestCheckpoint(taskID, epoch uint64) (requestID uint64) {
 
 // scheduleNextCheckpoint schedules a periodic checkpoint after the instance's first.
 func (j *job) scheduleNextCheckpoint(now int64) {
-	j.scheduleCheckpoint(now, ledger.GetCheckpointPeriod(j.task), 8)
+	j.scheduleCheckpoint(now, j.getPeriod(), 8)
 }
 
 // scheduleCheckpoint sets the next periodic checkpoint early by a pseudorandom
@@ -78,6 +79,9 @@ func (c *Cell) advanceCommit(j *job) {
 	}
 	switch {
 	case !pending.isCaptured:
+	case pending.level == levelLocal:
+		pending.receipts = []*ledgerpb.Receipt{c.makeOwnReceipt(c.findObject(j.id).getRecord().GetReplicas())}
+		c.reportCommit(j)
 	case ledger.HasData(pending.content) && pending.replicas == nil:
 		c.startReplication(j)
 	default:
@@ -85,20 +89,21 @@ func (c *Cell) advanceCommit(j *job) {
 	}
 }
 
-// observeAcknowledgement drops what Task.Checkpoint covers.
+// observeAcknowledgement drops what the task's checkpoint and recovery points cover. Only the checkpoint answers a request.
 func (c *Cell) observeAcknowledgement(j *job) {
 	acknowledged := j.task.Checkpoint
 	if stagedCount := j.outputCount - acknowledged.GetOutputCount(); stagedCount < uint64(len(j.outputs)) {
 		j.outputs = j.outputs[uint64(len(j.outputs))-stagedCount:]
 	}
 	pending := j.commit
-	if pending != nil && pending.purpose > PurposePrecopy && pending.isCaptured && ledger.CompareVersions(acknowledged.GetContent(), pending.content) >= 0 {
-		if pending.requestID > j.answeredRequestID {
-			j.answeredRequestID = pending.requestID
-			c.effects.AcknowledgeRequests(j.id, pending.requestID)
-		}
-		c.dropCommit(j)
+	if pending == nil || pending.purpose <= PurposePrecopy || !pending.isCaptured || ledger.CompareVersions(ledger.GetLastVersion(j.task), pending.content) < 0 {
+		return
 	}
+	if pending.requestID > j.answeredRequestID && ledger.CompareVersions(acknowledged.GetContent(), pending.content) >= 0 {
+		j.answeredRequestID = pending.requestID
+		c.effects.AcknowledgeRequests(j.id, pending.requestID)
+	}
+	c.dropCommit(j)
 }
 
 // chooseCommit begins a checkpoint if one is due and no move is using the link for the job.
@@ -113,7 +118,7 @@ func (c *Cell) chooseCommit(j *job) {
 		c.dropCommit(j)
 		j.commit = &commit{purpose: PurposeRequested}
 	case j.commit != nil || j.move != nil || j.task.CheckpointInterval == 0 || !c.isSynchronized:
-	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) || !c.isDue(j, j.checkpointAt):
+	case c.IsPlatformEvacuating() && ledger.NeedsObject(j.task.Spec) && !j.takesPoints() || !c.isDue(j, j.checkpointAt):
 	case j.workDone == j.capturedWork:
 		j.scheduleNextCheckpoint(c.now)
 		j.wakeBy(j.checkpointAt)
@@ -197,26 +202,14 @@ func (c *Cell) completeCapture(j *job, result Result) {
 
 // listChain returns the cells to which the job's commit is copied, in order.
 func (c *Cell) listChain(j *job, record *ledgerpb.Object) []string {
-	var chain []string
-	if j.commit.isPartOfMove() {
-		chain = slices.Clone(j.task.Move.GetChain())
-	} else {
-		for _, replica := range record.GetReplicas() {
-			if !replica.Retiring {
-				chain = append(chain, replica.Cell)
-			}
-		}
+	if !j.commit.isPartOfMove() {
+		return c.listReplicas(record, j.commit.level)
 	}
-	return slices.DeleteFunc(chain, func(name string) bool { return name == c.config.Name })
+	return slices.DeleteFunc(slices.Clone(j.task.Move.GetChain()), func(name string) bool { return name == c.config.Name })
 }
 
 func (pending *commit) isPartOfMove() bool {
 	return pending.purpose == PurposeHandoff || pending.purpose == PurposePrecopy
-}
-
-// isAnyFetching reports whether one of cells is already receiving the object from elsewhere.
-func isAnyFetching(record *ledgerpb.Object, cells []string) bool {
-	return slices.ContainsFunc(cells, func(name string) bool { return ledger.FindReplica(record, name).GetFetching() })
 }
 
 func (c *Cell) startReplication(j *job) {
@@ -264,12 +257,12 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 		c.handleUnreadableVersion(j, result)
 		return
 	}
-	own := ledger.FindReplica(&ledgerpb.Object{Replicas: pending.replicas}, c.config.Name)
-	pending.receipts = append([]*ledgerpb.Receipt{{Cell: c.config.Name, Grant: own.GetGrant()}}, result.Receipts...)
+	pending.receipts = append([]*ledgerpb.Receipt{c.makeOwnReceipt(pending.replicas)}, result.Receipts...)
 	for _, name := range operation.Cells {
 		if !slices.ContainsFunc(result.Receipts, func(receipt *ledgerpb.Receipt) bool { return receipt.Cell == name }) {
 			c.reportFailedCell(j, name)
-			if pending.isPartOfMove() {
+			// The ledger would take a point without its partner's receipt, so the retry is made here.
+			if pending.isPartOfMove() || pending.level == levelPartner && j.retry.failureCount == 0 {
 				pending.replicas = nil
 				j.retry.recordFailure(c.now)
 				return
@@ -279,6 +272,10 @@ func (c *Cell) completeReplication(j *job, operation *Operation, result Result) 
 	if pending.purpose == PurposePrecopy {
 		c.completePrecopy(j)
 	}
+}
+
+func (c *Cell) makeOwnReceipt(replicas []*ledgerpb.Replica) *ledgerpb.Receipt {
+	return &ledgerpb.Receipt{Cell: c.config.Name, Grant: ledger.FindReplica(&ledgerpb.Object{Replicas: replicas}, c.config.Name).GetGrant()}
 }
 
 // handleUnreadableVersion captures again if the captured version is lost.

@@ -33,4 +33,7 @@ func (c *Cell) beginCheckpoint(j *job, purpose Purpose) {
 	}
 	j.hasBegunCheckpoint, j.hasCommitSlot = true, false
 	j.commit = &commit{purpose: purpose}
+	if purpose == PurposePeriodic {
+		j.commit.level = c.chooseLevel(j)
+	}
 }

@@ -46,7 +46,7 @@ type OperationKind int
 const (
 	// OperationPrepare writes Content to the directories of Task ahead of its arrival.
 	OperationPrepare OperationKind = iota + 1
-	// OperationStart restores Task.Checkpoint and starts a driver instance with a power share of zero.
+	// OperationStart restores the resume point of Task and starts a driver instance with a power share of zero.
 	OperationStart
 	// OperationCapture stores the directories of Task as the version that Content names.
 	OperationCapture
@@ -114,6 +114,10 @@ type Operation struct {
 	IsCounted bool
 	// IsFinal tells a check or a fetch that no job will resume from Content.
 	IsFinal bool
+	// IsPoint tells a check or a fetch that Content is a recovery point. The fetch deletes nothing.
+	IsPoint bool
+	// Retained, if set, is an older version that a check does not delete.
+	Retained *ledgerpb.Content
 	// KeepsVersions forbids a check or a fetch to delete anything.
 	KeepsVersions bool
 }

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+	"slices"
+
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -191,12 +194,15 @@ func (c *Cell) advanceAbsentJob(j *job) {
 	case j.task == nil:
 		j.isObsolete = true
 	case c.isOwner(j):
-		restored := j.task.Checkpoint
+		restored := ledger.GetResumePoint(j.task)
 		j.instance = instance{
 			phase: phaseStarting, epoch: j.task.Epoch, origin: j.task,
 			workDone: restored.GetWorkDone(), workTime: c.now, capturedWork: restored.GetWorkDone(),
 			lastSequence: restored.GetContent().GetSequence(), outputCount: restored.GetOutputCount(),
 			progressAt: c.now + firstProgressDelay,
+		}
+		if restored != j.task.Checkpoint {
+			j.outputs = slices.Clip(restored.NewOutputs)
 		}
 	default:
 		if newest := c.findObject(j.id).findNewestVersion(); ledger.CompareVersions(newest, j.prepared) > 0 {
@@ -219,7 +225,7 @@ func (c *Cell) stopInstance(j *job) {
 }
 
 func (c *Cell) startInstance(j *job) {
-	content := j.task.Checkpoint.GetContent()
+	content := ledger.GetResumePoint(j.task).GetContent()
 	switch {
 	case !ledger.NeedsObject(j.task.Spec):
 		c.runInstance(j, content)
@@ -232,7 +238,10 @@ func (c *Cell) startInstance(j *job) {
 func (c *Cell) runInstance(j *job, restored *ledgerpb.Content) {
 	j.phase, j.retry = phaseRunning, backoff{}
 	// The first checkpoints of jobs that start together are spread over half an interval.
-	j.scheduleCheckpoint(c.now, j.task.CheckpointInterval, 2)
+	j.scheduleCheckpoint(c.now, cmp.Or(j.task.Recovery.GetLocalInterval(), j.task.CheckpointInterval), 2)
+	if j.hasUncommittedRequest() {
+		j.checkpointAt, j.capturedWork = c.now, -1
+	}
 	c.recordEvent(j, &umbrav1.JobEvent{
 		Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_STARTED, CheckpointVersion: restored.GetSequence(), StateDigest: restored.GetStateTree(),
 	})
@@ -297,7 +306,7 @@ func (c *Cell) completeStart(j *job, operation *Operation, result Result) {
 			c.applyDriverExit(j, j.exit)
 		}
 	case StatusLost:
-		c.markLost(c.getObject(j.id), operation.Task.Checkpoint.GetContent())
+		c.markLost(c.getObject(j.id), ledger.GetResumePoint(operation.Task).GetContent())
 		j.retry.recordFailure(c.now)
 	case StatusJobFailed:
 		c.abandonInstance(j, &ledgerpb.ExitReport{ExitCode: agentExitCode, Failure: result.Message})

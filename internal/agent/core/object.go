@@ -38,9 +38,10 @@ type object struct {
 	isStored bool
 	// hasOnlyLogs is set once releaseAbandonedData has deleted the rest.
 	hasOnlyLogs bool
-	// checked is the version last looked for, and isPresent tells whether it was there.
-	checked   *ledgerpb.Content
-	isPresent bool
+	// acknowledged and point are the last checks of the replica's two versions.
+	acknowledged, point versionCheck
+	// fetchedPoint is the recovery point that the cell has fetched and the record does not count yet.
+	fetchedPoint *ledgerpb.Content
 	// isSuspect is set while only a scrub can show that a version is intact.
 	isSuspect  bool
 	scrubbedAt int64
@@ -52,6 +53,12 @@ type object struct {
 	isCancelled bool
 	isQueued    bool
 	retry       backoff
+}
+
+// versionCheck is the version that the cell last looked for, and whether it was there.
+type versionCheck struct {
+	content   *ledgerpb.Content
+	isPresent bool
 }
 
 func (c *Cell) searchObjects(id uint64) (index int, exists bool) {
@@ -93,33 +100,47 @@ func (o *object) mayRestore(content *ledgerpb.Content) bool {
 	if o.getRecord() == nil || o.isDeleting() {
 		return false
 	}
-	if o.checked != nil && ledger.CompareVersions(o.checked, content) == 0 {
-		return o.isPresent
+	for _, check := range [...]versionCheck{{o.fetchedPoint, true}, o.acknowledged, o.point, {o.replica.GetPoint(), true}, {o.record.Content, o.replica.GetVerified()}} {
+		if check.content != nil && ledger.CompareVersions(check.content, content) == 0 {
+			return check.isPresent
+		}
 	}
-	return o.replica.GetVerified()
+	return false
 }
+
+// hasVersion reports whether the last checks have found a version that the replica should hold.
+func (o *object) hasVersion() bool { return o.acknowledged.isPresent || o.point.isPresent }
 
 // findNewestVersion returns the newest version that is stored, or nil. o may be nil.
 func (o *object) findNewestVersion() *ledgerpb.Content {
 	if o == nil {
 		return nil
 	}
-	if o.isPresent && ledger.CompareVersions(o.checked, o.received) > 0 {
-		return o.checked
+	newest := o.received
+	for _, check := range [...]versionCheck{o.acknowledged, o.point} {
+		if check.isPresent && ledger.CompareVersions(check.content, newest) > 0 {
+			newest = check.content
+		}
 	}
-	return o.received
+	return newest
 }
 
 // forgetVersions records that the stored versions are being deleted.
 func (o *object) forgetVersions() {
-	o.checked, o.isPresent = nil, false
-	o.received = nil
+	o.acknowledged, o.point = versionCheck{}, versionCheck{}
+	o.received, o.fetchedPoint = nil, nil
 }
 
 func (c *Cell) setObjectRecord(o *object, record *ledgerpb.Object) {
 	o.record = record
 	o.replica = ledger.FindReplica(record, c.config.Name)
 	o.retry = backoff{}
+	if o.replica.GetFetchingPoint() == nil {
+		o.fetchedPoint = nil
+	}
+	if o.replica.GetPoint() == nil {
+		o.point = versionCheck{}
+	}
 	c.queueObject(o)
 	if j := c.wakeJob(o.id); j != nil {
 		// New replicas may be what a failed commit was waiting for.
@@ -164,6 +185,9 @@ func (c *Cell) advanceObject(o *object) {
 	switch {
 	case o.operation != nil:
 		isObsolete := o.record == nil || !o.replica.GetFetching() || ledger.CompareVersions(content, o.operation.Content) != 0
+		if o.operation.IsPoint {
+			isObsolete = !isSameContent(o.replica.GetFetchingPoint(), o.operation.Content)
+		}
 		if o.operation.Kind == OperationFetch && isObsolete && !o.isCancelled {
 			o.isCancelled = true
 			c.effects.CancelOperation(o.operation)
@@ -172,26 +196,31 @@ func (c *Cell) advanceObject(o *object) {
 		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 	case o.record == nil:
 		c.releaseObject(o)
+	case o.replica != nil && c.advancePoint(o):
 	case o.replica == nil || !ledger.HasData(content):
 		c.releaseAbandonedData(o)
-	case !isSameContent(o.checked, content):
+	case !isSameContent(o.acknowledged.content, content):
 		// A copy that the ledger does not count must be read before the cell claims it.
 		c.startObjectOperation(o, &Operation{
 			Kind: OperationCheck, Content: content, Scrub: o.isSuspect || !o.replica.GetVerified(),
 			IsCounted: o.replica.GetVerified(),
 		})
-	case o.isPresent != o.replica.GetVerified() || o.isPresent && o.replica.GetFetching():
-		c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
-			ObjectId: o.id, Grant: o.replica.GetGrant(), Epoch: content.Epoch, Sequence: content.Sequence, Verified: o.isPresent,
-		}}})
-		// The report is repeated until a new record arrives.
-		o.retry.failureCount = max(o.retry.failureCount, 5)
-		o.retry.recordFailure(c.now)
-		c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
+	case o.acknowledged.isPresent != o.replica.GetVerified() || o.acknowledged.isPresent && o.replica.GetFetching():
+		c.reportCopy(o, content, o.acknowledged.isPresent)
 	case o.replica.GetFetching():
 		o.markStored()
-		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o)})
+		c.startObjectOperation(o, &Operation{Kind: OperationFetch, Content: content, Purpose: PurposeFetch, Cells: c.listHolders(o, (*ledgerpb.Replica).GetVerified)})
 	}
+}
+
+// reportCopy reports that the cell has verified or lost content. The report is repeated until a new record arrives.
+func (c *Cell) reportCopy(o *object, content *ledgerpb.Content, isVerified bool) {
+	c.sendReport(&ledgerpb.Report{Kind: &ledgerpb.Report_Copy{Copy: &ledgerpb.CopyReport{
+		ObjectId: o.id, Grant: o.replica.GetGrant(), Epoch: content.Epoch, Sequence: content.Sequence, Verified: isVerified,
+	}}})
+	o.retry.failureCount = max(o.retry.failureCount, 5)
+	o.retry.recordFailure(c.now)
+	c.store.retryAt = min(c.store.retryAt, o.retry.retryAt)
 }
 
 // isSameContent reports whether a, which may be nil, has the version and the trees of b.
@@ -199,14 +228,14 @@ func isSameContent(a, b *ledgerpb.Content) bool {
 	return a != nil && ledger.CompareVersions(a, b) == 0 && len(a.StateTree) == len(b.StateTree)
 }
 
-// listHolders returns the other cells with a verified copy. Retiring ones come
+// listHolders returns the other cells whose replica isHolder accepts. Retiring ones come
 // last, because their link may be carrying an evacuation.
-func (c *Cell) listHolders(o *object) []string {
+func (c *Cell) listHolders(o *object, isHolder func(*ledgerpb.Replica) bool) []string {
 	var holders, retiring []string
 	for _, replica := range o.record.Replicas {
-		if replica.Verified && replica.Cell != c.config.Name && replica.Retiring {
+		if isHolder(replica) && replica.Cell != c.config.Name && replica.Retiring {
 			retiring = append(retiring, replica.Cell)
-		} else if replica.Verified && replica.Cell != c.config.Name {
+		} else if isHolder(replica) && replica.Cell != c.config.Name {
 			holders = append(holders, replica.Cell)
 		}
 	}
@@ -245,7 +274,7 @@ func (c *Cell) startObjectOperation(o *object, operation *Operation) {
 	o.operation = operation
 	o.isCancelled = false
 	operation.DataBytes = o.record.GetReservedBytes()
-	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling()
+	operation.IsFinal, operation.KeepsVersions = o.record.GetExpiresAt() != 0, c.isReconciling() || operation.IsPoint && operation.Kind == OperationFetch
 	c.countOperation(operation, 1)
 	c.startOperation(operation)
 }
@@ -264,6 +293,10 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 	c.countOperation(operation, -1)
 	c.queueObject(o)
 	c.wakeJob(o.id)
+	check := &o.acknowledged
+	if operation.IsPoint {
+		check = &o.point
+	}
 	switch {
 	case operation.Kind == OperationDelete && result.Status == StatusOK:
 		o.isStored = operation.KeepsLogs
@@ -271,13 +304,15 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 		o.isSuspect = false
 	case operation.Kind == OperationCheck && o.isCancelled:
 	case operation.Kind == OperationCheck && result.Status == StatusLost:
-		o.checked, o.isPresent = operation.Content, false
+		*check = versionCheck{operation.Content, false}
 		o.isSuspect = o.isSuspect || operation.IsCounted
 	case operation.Kind == OperationCheck && result.Status == StatusOK:
-		o.checked, o.isPresent = operation.Content, true
+		*check = versionCheck{operation.Content, true}
 		o.isSuspect = o.isSuspect && !operation.Scrub
+	case operation.Kind == OperationFetch && result.Status == StatusOK && operation.IsPoint:
+		o.fetchedPoint, o.point = operation.Content, versionCheck{}
 	case operation.Kind == OperationFetch && result.Status == StatusOK:
-		o.checked, o.isPresent = operation.Content, true
+		*check = versionCheck{operation.Content, true}
 	case !o.isCancelled:
 		o.retry.recordFailure(c.now)
 		if operation.Kind == OperationFetch && result.Status == StatusFailed && o.retry.failureCount > 2 {
@@ -289,7 +324,11 @@ func (c *Cell) completeObjectOperation(o *object, result Result) {
 // markLost records that content could not be read.
 func (c *Cell) markLost(o *object, content *ledgerpb.Content) {
 	c.suspectObject(o)
-	o.checked, o.isPresent = content, false
+	if ledger.CompareVersions(content, o.record.GetContent()) > 0 {
+		o.point, o.fetchedPoint = versionCheck{content, false}, nil
+	} else {
+		o.acknowledged = versionCheck{content, false}
+	}
 }
 
 // suspectObject has the object scrubbed before its copy counts again.
@@ -298,9 +337,9 @@ func (c *Cell) suspectObject(o *object) {
 	c.invalidateCheck(o)
 }
 
-// invalidateCheck makes the cell look for the acknowledged version again.
+// invalidateCheck makes the cell look for its versions again.
 func (c *Cell) invalidateCheck(o *object) {
-	o.checked, o.isPresent = nil, false
+	o.acknowledged, o.point = versionCheck{}, versionCheck{}
 	if o.operation != nil && o.operation.Kind == OperationCheck {
 		o.isCancelled = true
 	}
@@ -314,7 +353,7 @@ func (c *Cell) scrubNextObject() {
 		index, _ := c.searchObjects(s.scrubbedID + 1)
 		o := s.objects[index%len(s.objects)]
 		s.scrubbedID = o.id
-		if o.isPresent && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
+		if o.hasVersion() && o.operation == nil && c.now-o.scrubbedAt >= c.config.ScrubInterval/2 {
 			o.scrubbedAt = c.now
 			c.suspectObject(o)
 		}

@@ -85,6 +85,7 @@ func (c *Cell) reportCommit(j *job) {
 		}}
 	} else {
 		request := &ledgerpb.CheckpointReport{Instance: j.getInstance(), Checkpoint: checkpoint, Receipts: pending.receipts, TransferredBytes: pending.priorBytes + pending.bytesSent}
+		request.IsRecoveryPoint = pending.level != levelAcknowledged
 		if pending.purpose == PurposeHandoff {
 			request.MoveAttempt = j.move.attempt
 			j.move.state = moveReported

@@ -50,10 +50,9 @@ func ReleaseCell(now int64, task *ledgerpb.Task) {
 }
 
 // FenceInstance ends the epoch of task, a new record, and returns its progress to its
-// checkpoint. The work since then is neither billed nor counted against max_duration.
+// resume point. The work since then is neither billed nor counted against max_duration.
 func FenceInstance(now int64, task *ledgerpb.Task) {
-	task.WorkDone, task.WorkTime = task.Checkpoint.GetWorkDone(), now
-	TrimOverrun(task, task.WorkDone)
+	RewindProgress(now, task)
 	task.Epoch++
 	task.Move = nil
 }

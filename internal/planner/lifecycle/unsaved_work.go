@@ -30,9 +30,9 @@ func EstimateLostWork(now int64, task *ledgerpb.Task, kind interruption) int64 {
 	return max(0, ComputeWorkAfterCheckpoint(task)-ComputeRemainingWork(now, task))
 }
 
-// ComputeWorkAfterCheckpoint returns the work of an instance that starts from the task's checkpoint.
+// ComputeWorkAfterCheckpoint returns the work of an instance that starts from the last version that has left the task's cell.
 func ComputeWorkAfterCheckpoint(task *ledgerpb.Task) int64 {
-	return max(1, ledger.ComputeTotalWork(task)-task.Checkpoint.GetWorkDone())
+	return max(1, ledger.ComputeTotalWork(task)-ledger.FindOffCellCheckpoint(task).GetWorkDone())
 }
 
 // GetGracePeriod returns how long a move that begins at now waits for the job to

@@ -52,7 +52,7 @@ func GetPaddingTime(task *ledgerpb.Task) int64 {
 	spec := task.Spec
 	stateBytes := spec.StateBytes
 	if spec.Exec != nil {
-		stateBytes = task.Checkpoint.GetContent().GetStateBytes()
+		stateBytes = ledger.GetResumePoint(task).GetContent().GetStateBytes()
 	}
 	return ProfilePadding + int64(GetDataClass(spec))*dataPadding + stateBytes/restoreBytesPerMillisecond
 }

@@ -95,7 +95,7 @@ func (m *Monitor) recoverTask(now int64, task *ledgerpb.Task, source *ledger.Cel
 	case now < start:
 		return start
 	}
-	if _, found := m.placer.FindPlacement(now, task, lifecycle.ComputeWorkAfterCheckpoint(task), now, nil, func(cell *ledger.Cell) bool { return cell == source }); !found {
+	if _, found := m.placer.FindPlacement(now, task, computeRecoveryWork(task), now, nil, func(cell *ledger.Cell) bool { return cell == source }); !found {
 		return now + recoveryRetryDelay
 	}
 	_ = m.committer.CommitTasks(now, m.placer.Requeue(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST))
@@ -104,7 +104,13 @@ func (m *Monitor) recoverTask(now int64, task *ledgerpb.Task, source *ledger.Cel
 
 // computeRecoveryWindow returns the last stretch of time in which the task can restart from its checkpoint and finish.
 func (m *Monitor) computeRecoveryWindow(task *ledgerpb.Task) (start, end int64) {
-	runTime := lifecycle.ComputeWorkAfterCheckpoint(task)/task.Spec.Power + m.replicas.EstimateTransferTime(task.Cell, lifecycle.GetContentBytes(task.Checkpoint.GetContent()))
+	byteCount := lifecycle.GetContentBytes(ledger.FindOffPlatformCheckpoint(task).GetContent())
+	runTime := computeRecoveryWork(task)/task.Spec.Power + m.replicas.EstimateTransferTime(task.Cell, byteCount)
 	end = task.Spec.Deadline - runTime
 	return end - recoveryMargin - runTime/10, end
+}
+
+// computeRecoveryWork returns the work of an instance that starts without the disks of the task's platform.
+func computeRecoveryWork(task *ledgerpb.Task) int64 {
+	return max(1, ledger.ComputeTotalWork(task)-ledger.FindOffPlatformCheckpoint(task).GetWorkDone())
 }

@@ -213,7 +213,7 @@ func (m *Monitor) checkQuarantine(now int64, cell *ledger.Cell) {
 func (m *Monitor) abandonBlockedJob(now int64, task *ledgerpb.Task, quarantine *ledgerpb.Quarantine) {
 	wait := int64(maxQuarantineWait)
 	if start, end := m.computeRecoveryWindow(task); now <= end {
-		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - task.Checkpoint.GetWorkDone()) / task.Spec.Power
+		unsavedTime := (ledger.EstimateWorkDone(task, quarantine.StartedAt) - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / task.Spec.Power
 		wait = max(minQuarantineWait, min(wait, unsavedTime, start-quarantine.StartedAt))
 	}
 	if now-quarantine.StartedAt >= wait {

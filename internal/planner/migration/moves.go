@@ -146,7 +146,7 @@ func (m *Manager) TransferOwnership(transaction *ledgerpb.Transaction, task *led
 		m.placer.DecideOrReject(now, task, move.Reason)
 		return nil
 	}
-	if ledger.HasData(task.Checkpoint.Content) && !slices.Contains(task.Checkpoint.Holders, move.Target) {
+	if final := ledger.GetResumePoint(task); ledger.HasData(final.Content) && !slices.Contains(final.Holders, move.Target) {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "target cell %q has not verified the checkpoint", move.Target)
 	}
 	lifecycle.FenceInstance(now, task)

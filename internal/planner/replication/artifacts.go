@@ -73,7 +73,7 @@ func (m *Manager) createArtifact(now int64, command *ledgerpb.ArtifactCommand, e
 	if used.count >= MaxArtifactCount {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_STORAGE_QUOTA, "the tenant has %d artifacts in this shard, which is the limit", used.count)
 	}
-	if refusal := m.quotas.CheckStorageQuota(command.Tenant, used.byteCount, create.SizeBytes); refusal != nil {
+	if refusal := m.planner.CheckStorageQuota(command.Tenant, used.byteCount, create.SizeBytes); refusal != nil {
 		return refusal
 	}
 	object := &ledgerpb.Object{

@@ -30,9 +30,12 @@ const (
 type periodicTraffic struct {
 	bytesPerSecond int64
 	chargeCount    int64
+	// dirtyBytes sums what the charged jobs rewrite in one interval.
+	dirtyBytes int64
 }
 
-func (t *periodicTraffic) add(bytesPerSecond, sign int64) {
+func (t *periodicTraffic) add(bytesPerSecond, dirtyBytes, sign int64) {
+	t.dirtyBytes += sign * dirtyBytes
 	t.bytesPerSecond += sign * bytesPerSecond
 	t.chargeCount += sign
 }
@@ -45,54 +48,83 @@ func (t periodicTraffic) computeShare(backplaneRate, backplaneCount int64) int64
 
 // bandwidthCharge is what one object adds to the platforms' periodic traffic.
 type bandwidthCharge struct {
+	dirtyBytes int64
+	crossings  []crossing
+}
+
+// crossing is one passage of a job's periodic versions over a backplane.
+type crossing struct {
+	platform       *Platform
 	bytesPerSecond int64
-	platforms      []*Platform
 }
 
 // updateBandwidthCharge recomputes the charge of the task and object with the given id.
 func (m *Manager) updateBandwidthCharge(id uint64) {
 	m.countCharge(m.bandwidthCharges[id], -1)
 	task, object := m.state.Task(id), m.state.Object(id)
-	if !ledger.IsStarted(task) || object == nil || lifecycle.ComputePeriodicRate(task.Spec, task.CheckpointInterval) == 0 {
+	if !ledger.IsStarted(task) || object == nil || lifecycle.ComputePeriodicRate(task.Spec, ledger.GetReplicationInterval(task)) == 0 {
 		delete(m.bandwidthCharges, id)
 		return
 	}
-	charge := bandwidthCharge{bytesPerSecond: lifecycle.ComputePeriodicRate(task.Spec, task.CheckpointInterval)}
+	charge := bandwidthCharge{dirtyBytes: lifecycle.ComputeDirtyBytes(task.Spec)}
 	for _, replica := range object.Replicas {
-		if !replica.Retiring {
-			charge.platforms = append(charge.platforms, m.FindPlatformOf(replica.Cell))
+		if rate := m.computeReplicaRate(task, replica); rate > 0 {
+			charge.crossings = append(charge.crossings, crossing{m.FindPlatformOf(replica.Cell), rate})
 		}
 	}
 	m.bandwidthCharges[id] = charge
 	m.countCharge(charge, 1)
 }
 
+// computeReplicaRate returns the bytes per second that are charged to the replica's platform.
+func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Replica) int64 {
+	spec, isOwn := task.Spec, replica.Cell == task.Cell
+	switch {
+	case replica.Retiring:
+		return 0
+	case task.Recovery.GetPartnerInterval() == 0, isOwn, replica.IsPartner && m.isRemote(task, replica.Cell):
+		return lifecycle.ComputePeriodicRate(spec, ledger.GetReplicationInterval(task))
+	case task.CheckpointInterval < spec.Duration:
+		// Acknowledgements are rarer than the partner's copies, and send the whole state.
+		return spec.StateBytes * 1000 / task.CheckpointInterval
+	}
+	return 0
+}
+
 func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {
-	for _, platform := range charge.platforms {
-		platform.traffic.add(charge.bytesPerSecond, sign)
-		m.totalTraffic.add(charge.bytesPerSecond, sign)
+	for _, crossing := range charge.crossings {
+		crossing.platform.traffic.add(crossing.bytesPerSecond, charge.dirtyBytes, sign)
+		m.totalTraffic.add(crossing.bytesPerSecond, charge.dirtyBytes, sign)
 	}
 }
 
-// ChooseCheckpointInterval returns the shortest interval, not below the
-// requested one, that the backplanes can afford for a job on cell.
-func (m *Manager) ChooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
-	interval := lifecycle.GetDesiredInterval(spec)
-	if spec.StateBytes == 0 {
-		return interval
-	}
+// computeShares returns the rates that one more job on cell may take from its own
+// backplane, from another one, and from the guaranteed pool.
+func (m *Manager) computeShares(spec *ledgerpb.Spec, cell *ledger.Cell) (localRate, remoteRate, guaranteedRate int64) {
 	platform := m.platforms.find(cell.Record.Platform)
 	backplaneRate := platform.GetBackplaneRate()
-	rate := platform.traffic.computeShare(backplaneRate, 1)
+	localRate = platform.traffic.computeShare(backplaneRate, 1)
+	remoteRate = localRate
 	if otherCount := int64(len(m.platforms) - 1); otherCount > 0 {
 		others := periodicTraffic{
 			bytesPerSecond: m.totalTraffic.bytesPerSecond - platform.traffic.bytesPerSecond,
 			chargeCount:    m.totalTraffic.chargeCount - platform.traffic.chargeCount,
 		}
-		rate = min(rate, others.computeShare(backplaneRate*otherCount, otherCount))
+		remoteRate = others.computeShare(backplaneRate*otherCount, otherCount)
 	}
 	platformPower := max(spec.Power, cell.Record.Telemetry.GetRatedPower()*int64(len(platform.Cells)))
-	guaranteedRate := backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
+	return localRate, remoteRate, backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
+}
+
+// chooseCheckpointInterval returns the shortest interval, not below the
+// requested one, that the backplanes can afford for a job on cell.
+func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
+	interval := lifecycle.GetDesiredInterval(spec)
+	if spec.StateBytes == 0 {
+		return interval
+	}
+	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell)
+	rate := min(localRate, remoteRate)
 	if spec.StateBytes*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
 		return max(interval, 2*spec.Duration)
 	}
@@ -116,8 +148,8 @@ func (m *Manager) EstimateStagingTime(task *ledgerpb.Task, cell *ledger.Cell) in
 		return 0
 	}
 	byteCount, readyAt := m.inputLocations.measureMissingInputs(task, name)
-	if content := task.Checkpoint.GetContent(); ledger.HasData(content) &&
-		!m.state.HasCopy(ledger.FindReplica(m.state.Object(task.Id), name)) {
+	resumePoint := ledger.GetResumePoint(task)
+	if content := resumePoint.GetContent(); ledger.HasData(content) && ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), name) != resumePoint {
 		byteCount += lifecycle.GetContentBytes(content)
 	}
 	return max(0, readyAt-m.state.Time()) + m.EstimateTransferTime(name, byteCount)

@@ -28,19 +28,11 @@ func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerp
 	reported *ledgerpb.Checkpoint, receipts []*ledgerpb.Receipt,
 ) *ledgerpb.Result {
 	old := m.state.Task(task.Id)
-	content, previous := reported.GetContent(), old.Checkpoint
-	if content.GetEpoch() != old.Epoch || ledger.CompareVersions(content, previous.GetContent()) <= 0 ||
-		!ledger.ListsNewOutputs(reported, previous) {
-		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
-			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
-			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(),
-			previous.GetContent().GetEpoch(), previous.GetContent().GetSequence(), previous.GetOutputCount())
+	checkpoint, refusal := describeVersion(transaction.Time, task, reported)
+	if refusal != nil {
+		return refusal
 	}
-	checkpoint := &ledgerpb.Checkpoint{
-		Content: content, WorkDone: reported.WorkDone, CommittedAt: transaction.Time,
-		OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
-	}
-	lifecycle.InheritStateHistory(checkpoint, previous)
+	content := checkpoint.Content
 	if ledger.HasData(content) {
 		object := m.editObject(transaction.Time, old)
 		checkpoint.Holders = m.acknowledgeContent(object, content, receipts, old.Cell)
@@ -51,7 +43,30 @@ func (m *Manager) AddCheckpoint(transaction *ledgerpb.Transaction, task *ledgerp
 		transaction.Objects = append(transaction.Objects, object)
 	}
 	task.Checkpoint = checkpoint
+	lifecycle.TruncatePoints(task, 0)
 	return nil
+}
+
+// describeVersion returns the record of a version that the task's instance has reported, or a refusal if it does not follow the task's last.
+func describeVersion(now int64, task *ledgerpb.Task, reported *ledgerpb.Checkpoint) (*ledgerpb.Checkpoint, *ledgerpb.Result) {
+	content, previous := reported.GetContent(), ledger.GetLastVersion(task)
+	if content.GetEpoch() != task.Epoch || ledger.CompareVersions(content, previous) <= 0 || !ledger.ListsNewOutputs(reported, task.Checkpoint) {
+		return nil, commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT,
+			"checkpoint epoch=%d sequence=%d output_count=%d does not follow epoch=%d sequence=%d output_count=%d",
+			content.GetEpoch(), content.GetSequence(), reported.GetOutputCount(), previous.GetEpoch(), previous.GetSequence(), task.Checkpoint.GetOutputCount())
+	}
+	checkpoint := &ledgerpb.Checkpoint{
+		Content: content, WorkDone: reported.WorkDone, CommittedAt: now, OutputCount: reported.OutputCount, NewOutputs: reported.NewOutputs,
+	}
+	lifecycle.InheritStateHistory(checkpoint, ledger.GetResumePoint(task))
+	return checkpoint, nil
+}
+
+// hasReceipt reports whether the replica, which may be nil, has issued one of receipts under its current token and disk.
+func (m *Manager) hasReceipt(replica *ledgerpb.Replica, receipts []*ledgerpb.Receipt) bool {
+	return replica != nil && m.state.IsCurrent(replica) && slices.ContainsFunc(receipts, func(receipt *ledgerpb.Receipt) bool {
+		return receipt.Cell == replica.Cell && receipt.Grant == replica.Grant
+	})
 }
 
 // acknowledgeContent makes content the version of object, a mutable record. It
@@ -60,9 +75,7 @@ func (m *Manager) acknowledgeContent(object *ledgerpb.Object, content *ledgerpb.
 	var holders []string
 	for _, replica := range object.Replicas {
 		replica.Fetching = false
-		replica.Verified = m.state.IsCurrent(replica) && slices.ContainsFunc(receipts, func(receipt *ledgerpb.Receipt) bool {
-			return receipt.Cell == replica.Cell && receipt.Grant == replica.Grant
-		})
+		replica.Verified = m.hasReceipt(replica, receipts)
 		if replica.Verified {
 			holders = append(holders, replica.Cell)
 		}
@@ -90,7 +103,17 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		case ledger.IsStarted(task) && task.Epoch != m.state.Task(task.Id).GetEpoch():
 			m.prepareReplicas(transaction, m.IncludeObject(transaction, task), task)
 		}
+		if task.Recovery == nil {
+			continue
+		}
+		if old := m.state.Task(task.Id); len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || ledger.IsFinished(task) || isNewCheckpoint(old, task)) {
+			m.syncPoints(task, m.IncludeObject(transaction, task))
+		}
 	}
+}
+
+func isNewCheckpoint(old, task *ledgerpb.Task) bool {
+	return ledger.CompareVersions(task.Checkpoint.GetContent(), old.Checkpoint.GetContent()) != 0
 }
 
 // IncludeObject returns the task's mutable object in the transaction, adding it if necessary.
@@ -115,6 +138,7 @@ func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *led
 		}
 	}
 	m.DesignateReplica(object, cell)
+	m.chooseResumePoint(transaction.Time, task, object, cell)
 	m.claimStorage(transaction.Time, object, task)
 	if !ledger.HasData(object.Content) {
 		m.addMissingReplicas(transaction.Time, object, task, task.Cell)

@@ -38,6 +38,9 @@ func (m *Manager) CanRestore(task *ledgerpb.Task, cell *ledger.Cell) bool {
 		return true
 	}
 	object := m.state.Object(task.Id)
+	if points := ledger.GetPoints(task); len(points) > 0 && !ledger.IsStarted(task) {
+		return !m.state.IsReconciling() && m.SupportsRecoveryPoints(cell.Name) && m.isPointAvailable(object, points[len(points)-1])
+	}
 	return !m.state.IsReconciling() && (!ledger.HasData(object.GetContent()) || m.hasConnectedHolder(object))
 }
 
@@ -90,6 +93,7 @@ func (m *Manager) DesignateReplica(object *ledgerpb.Object, cell *ledgerpb.Cell)
 	if replica.Grant == 0 || replica.Incarnation != cell.Incarnation {
 		replica.Grant, replica.Incarnation = m.state.Sequence()+1, cell.Incarnation
 		replica.Verified, replica.Fetching = false, false
+		replica.Point, replica.FetchingPoint = nil, nil
 	}
 	replica.Retiring = false
 	return replica
@@ -100,7 +104,7 @@ func (m *Manager) DesignateReplica(object *ledgerpb.Object, cell *ledgerpb.Cell)
 // The second holder goes on another platform than the first, and the third
 // beside the second, so a chain crosses three backplanes, and the first
 // holder's only once. A job that is pinned to the first holder's platform
-// keeps a copy there instead, as a target for its evacuation.
+// keeps a copy there instead, as a target for its evacuation. So does one with a partner there.
 func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerpb.Task, holders []string) *ledger.Cell {
 	var best *ledger.Cell
 	bestCost := 0
@@ -175,6 +179,8 @@ func (m *Manager) computePlatformCost(platform *Platform, task *ledgerpb.Task, h
 	pinned := task.GetSpec().GetPlatforms()
 	var isPreferred bool
 	switch {
+	case len(holders) == 1 && task.GetRecovery().GetPartnerInterval() > 0:
+		isPreferred = (platform.Name != first) == task.Recovery.IsPartnerRemote
 	case len(holders) == 1 && len(pinned) == 1:
 		isPreferred = platform.Name == pinned[0]
 	case len(holders) == 1:

@@ -16,7 +16,7 @@ func (m *Manager) recordUnsavedLogs(transaction *ledgerpb.Transaction, task *led
 	}
 	old := m.state.Task(task.Id)
 	hasEnded := ledger.IsStarted(old) && (!ledger.IsStarted(task) || task.Epoch != old.Epoch)
-	if !hasEnded || ledger.CompareVersions(task.Checkpoint.GetContent(), old.Checkpoint.GetContent()) != 0 {
+	if !hasEnded || ledger.CompareVersions(ledger.GetLastVersion(task), ledger.GetLastVersion(old)) != 0 {
 		return
 	}
 	object := m.IncludeObject(transaction, task)

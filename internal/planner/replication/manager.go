@@ -3,23 +3,29 @@
 package replication
 
 import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// QuotaChecker enforces the tenants' storage quotas.
-type QuotaChecker interface {
+// Planner is what the manager needs of the planner.
+type Planner interface {
+	// DecideOrReject gives task, a new record that has lost its instance or its cell, its next decision.
+	DecideOrReject(now int64, task *ledgerpb.Task, reason umbrav1.ReasonCode)
 	// CheckStorageQuota returns the refusal of an artifact of sizeBytes, or nil.
 	CheckStorageQuota(tenant string, usedBytes, sizeBytes int64) *ledgerpb.Result
 }
 
 // Manager keeps each object's replicas as they should be.
 type Manager struct {
+	// IsUpgraded reports whether every server knows recovery points.
+	IsUpgraded func() bool
+
 	state     *ledger.State
 	committer *commit.Committer
-	quotas    QuotaChecker
+	planner   Planner
 
 	platforms platformIndex
 	repairs   repairQueue
@@ -41,9 +47,9 @@ type Manager struct {
 }
 
 // NewManager returns a manager that has observed no record.
-func NewManager(state *ledger.State, committer *commit.Committer, quotas QuotaChecker) *Manager {
+func NewManager(state *ledger.State, committer *commit.Committer, planner Planner) *Manager {
 	return &Manager{
-		state: state, committer: committer, quotas: quotas, repairs: repairQueue{dueTimes: map[uint64]int64{}},
+		state: state, committer: committer, planner: planner, IsUpgraded: func() bool { return true }, repairs: repairQueue{dueTimes: map[uint64]int64{}},
 		bandwidthCharges: map[uint64]bandwidthCharge{}, artifactUsage: map[string]artifactUsage{}, penalizedUntil: map[string]int64{},
 		consumerCounts: map[uint64]int{},
 	}
@@ -103,7 +109,7 @@ func (m *Manager) observeTask(old, task *ledgerpb.Task) {
 		}
 	}
 	if old != nil && task != nil && ledger.NeedsObject(task.Spec) &&
-		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval) {
+		(old.Status != task.Status || old.CheckpointInterval != task.CheckpointInterval || old.Recovery.GetPartnerInterval() != task.Recovery.GetPartnerInterval()) {
 		m.updateBandwidthCharge(task.Id)
 		m.ScheduleRepair(task.Id)
 	}
@@ -119,7 +125,7 @@ func (m *Manager) observeObject(old, object *ledgerpb.Object) {
 	}
 	m.updateBandwidthCharge(object.Id)
 	switch {
-	case !m.isFullyReplicated(object):
+	case hasPoints(old) || hasPoints(object) || !m.isFullyReplicated(object):
 		m.repairs.schedule(object.Id, 0)
 	case object.ExpiresAt != 0:
 		m.repairs.schedule(object.Id, m.getExpiry(object))
@@ -131,7 +137,7 @@ func (m *Manager) observeObject(old, object *ledgerpb.Object) {
 // countObject adds object, which may be nil, to the totals, multiplied by sign.
 func (m *Manager) countObject(object *ledgerpb.Object, sign int) {
 	for _, replica := range object.GetReplicas() {
-		if platform := m.FindPlatformOf(replica.Cell); platform != nil && replica.Fetching {
+		if platform := m.FindPlatformOf(replica.Cell); platform != nil && (replica.Fetching || replica.FetchingPoint != nil) {
 			platform.fetchCount += sign
 			m.repairs.hasFreeSlot = m.repairs.hasFreeSlot || sign < 0
 		}

@@ -114,14 +114,21 @@ func (m *Manager) repairObject(now int64, id uint64) {
 		failed.Failure = ledger.CheckpointDestroyedFailure
 		transaction.Tasks, object.Deleted = []*ledgerpb.Task{failed}, true
 	default:
+		if repaired := m.repairPoints(now, task, object); repaired != task {
+			task = repaired
+			transaction.Tasks = []*ledgerpb.Task{task}
+		}
 		isWaiting = m.PlanReplicas(now, object, task)
 	}
-	if !proto.Equal(object, old) && m.committer.Commit(transaction) == nil {
+	if (len(transaction.Tasks) > 0 || !proto.Equal(object, old)) && m.committer.Commit(transaction) == nil {
 		return
 	}
 	dueTime := m.getExpiry(old)
-	if !isWaiting && !m.isFullyReplicated(old) {
+	if !isWaiting && !m.isFullyReplicated(old) || len(ledger.GetPoints(task)) > 0 && m.findUnderReplicatedPoint(old, task) != nil {
 		dueTime = min(dueTime, now+repairRetryDelay)
+	}
+	if waitUntil := task.GetRecovery().GetWaitUntil(); waitUntil > now {
+		dueTime = min(dueTime, waitUntil)
 	}
 	if dueTime != timeline.Forever {
 		m.repairs.schedule(id, max(dueTime, now+commit.ScanInterval))
@@ -139,10 +146,10 @@ func (m *Manager) getExpiry(object *ledgerpb.Object) int64 {
 // isUnrecoverable reports whether task, which may be nil, needs a checkpoint of
 // which no disk has a copy. A running job does not: it can take another one.
 func (m *Manager) isUnrecoverable(object *ledgerpb.Object, task *ledgerpb.Task) bool {
-	if task == nil || !ledger.HasData(object.Content) || slices.ContainsFunc(object.Replicas, m.state.HasCopy) {
+	if task == nil || len(ledger.GetPoints(task)) > 0 || !ledger.HasData(object.Content) || slices.ContainsFunc(object.Replicas, m.state.HasCopy) {
 		return false
 	}
-	return !ledger.IsStarted(task) || object.Content.Epoch != task.Epoch
+	return !ledger.IsStarted(task) || !ledger.HasSavedInstance(task)
 }
 
 // isFullyReplicated reports whether the object has exactly the replicas that it needs.
@@ -166,7 +173,7 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		ownCell = task.Cell
 	}
 	isLost := ledger.HasData(object.Content) && !slices.ContainsFunc(object.Replicas, m.state.HasCopy)
-	object.Replicas = slices.DeleteFunc(object.Replicas, func(replica *ledgerpb.Replica) bool {
+	for _, replica := range object.Replicas {
 		cell := m.state.Cell(replica.Cell)
 		if isLost && !m.state.IsCurrent(replica) {
 			// The cell's other disk may be an earlier one that has returned with the last copy, so it must look before it deletes.
@@ -175,16 +182,21 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		if !isInUse(task, replica) && (!ledger.IsDurable(cell.Record) || !replica.Verified && cannotReceive(now, cell)) {
 			replica.Retiring, replica.Fetching = true, false
 		}
-		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || replica.Retiring && !replica.Verified)
+	}
+	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
+		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || replica.Retiring && !replica.Verified && !m.isPointNeeded(object, task, replica))
 	})
 	if task.GetMove() == nil {
+		m.reviveReplicas(now, object, task)
+		m.choosePartner(now, object, task)
 		m.addMissingReplicas(now, object, task, ownCell)
 		// Without a known copy or a job that makes one, any replica may be on the disk that returns.
 		if !isLost || ownCell != "" {
-			m.releaseSurplusReplicas(object, ownCell)
+			m.releaseSurplusReplicas(object, task, ownCell)
 		}
 	}
 	m.sortReplicas(object, ownCell)
+	m.admitPointFetches(object, task)
 	return m.admitFetches(object, task)
 }
 
@@ -252,14 +264,14 @@ func listActiveReplicas(object *ledgerpb.Object, ownCell string) []string {
 
 // releaseSurplusReplicas removes each replica without which the others have,
 // or for an object without data could have, the required copies.
-func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, ownCell string) {
+func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb.Task, ownCell string) {
 	for _, replica := range slices.Clone(object.Replicas) {
 		others := slices.DeleteFunc(slices.Clone(object.Replicas), func(other *ledgerpb.Replica) bool {
 			return other == replica || other.Retiring
 		})
 		isSurplus := m.state.AreSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), ownCell) &&
 			(!replica.Verified || m.state.HasRequiredCopies(others, ""))
-		if replica.Cell != ownCell && isSurplus {
+		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
 	}
@@ -289,11 +301,16 @@ func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (is
 	return isWaiting
 }
 
-// RecordCopy records that the cell has verified or lost its copy of the acknowledged version.
+// RecordCopy records that the cell has verified or lost its copy of the acknowledged version or of a recovery point.
 func (m *Manager) RecordCopy(now int64, cellName string, report *ledgerpb.CopyReport) *ledgerpb.Result {
 	old := m.state.Object(report.ObjectId)
 	replica := ledger.FindReplica(old, cellName)
 	version := &ledgerpb.Content{Epoch: report.Epoch, Sequence: report.Sequence}
+	if replica != nil && replica.Grant == report.Grant && ledger.CompareVersions(version, old.Content) > 0 {
+		if object := proto.CloneOf(old); recordPointCopy(ledger.FindReplica(object, cellName), version, report.Verified) {
+			return m.commitObject(now, object)
+		}
+	}
 	if replica == nil || replica.Grant != report.Grant || !ledger.HasData(old.Content) || ledger.CompareVersions(version, old.Content) != 0 {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_CONFLICT, "object %d has no grant=%d with version epoch=%d sequence=%d",
 			report.ObjectId, report.Grant, report.Epoch, report.Sequence)

@@ -153,6 +153,7 @@ func adoptCheckpoint(now int64, old *ledgerpb.Task, stored *ledgerpb.Checkpoint,
 	task := lifecycle.CopyTask(old)
 	task.Checkpoint = &ledgerpb.Checkpoint{Content: stored.Content, WorkDone: stored.WorkDone, OutputCount: stored.OutputCount, CommittedAt: now}
 	task.WorkDone = stored.WorkDone
+	lifecycle.TruncatePoints(task, 0)
 	if hasEnded {
 		lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)
 		task.Failure = "the task ended after the backup from which the ledger was restored, so its outcome is unknown"

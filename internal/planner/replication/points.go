@@ -1,0 +1,215 @@
+package replication
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// Task.Recovery describes the recovery points, and each replica names the one that it holds.
+//
+// A silent cell has more often been reset than destroyed. A task whose last point is only on such cells
+// therefore waits for them: resetWaitFactor times the run time at stake, and at most maxResetWait milliseconds.
+const (
+	resetWaitFactor = 4
+	maxResetWait    = 5 * 60_000
+)
+
+// SupportsRecoveryPoints reports whether every server, and the named cell's agent, knows recovery points.
+func (m *Manager) SupportsRecoveryPoints(cellName string) bool {
+	return m.state.Cell(cellName).Record.Agent.GetSupportsRecoveryPoints() && m.IsUpgraded()
+}
+
+// SaveVersion adds the reported version to task, a new record: as its checkpoint, or as a recovery point
+// if the report asks for that or is a handoff that only its short chain has verified. It returns a refusal, or nil.
+func (m *Manager) SaveVersion(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport) *ledgerpb.Result {
+	if report.IsRecoveryPoint {
+		return m.addPoint(transaction, task, report, []string{task.Cell})
+	}
+	refusal := m.AddCheckpoint(transaction, task, report.Checkpoint, report.Receipts)
+	if report.MoveAttempt == 0 || refusal.GetRefusal() != ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES {
+		return refusal
+	}
+	return m.addPoint(transaction, task, report, task.Move.Chain)
+}
+
+// addPoint records the reported version as a recovery point, if each of requiredCells has verified it.
+func (m *Manager) addPoint(transaction *ledgerpb.Transaction, task *ledgerpb.Task, report *ledgerpb.CheckpointReport, requiredCells []string) *ledgerpb.Result {
+	point, refusal := describeVersion(transaction.Time, task, report.Checkpoint)
+	if refusal != nil {
+		return refusal
+	}
+	object := m.editObject(transaction.Time, task)
+	for _, name := range requiredCells {
+		if !ledger.HasData(point.Content) || !m.SupportsRecoveryPoints(name) || !m.hasReceipt(ledger.FindReplica(object, name), report.Receipts) {
+			return commit.Refuse(ledgerpb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "cell %q holds no recovery point with sequence=%d", name, point.Content.Sequence)
+		}
+	}
+	for _, replica := range object.Replicas {
+		if m.hasReceipt(replica, report.Receipts) {
+			replica.Point, replica.FetchingPoint = point.Content, nil
+		}
+	}
+	object.ReservedBytes = max(object.ReservedBytes, lifecycle.GetContentBytes(point.Content))
+	transaction.Objects = append(transaction.Objects, object)
+	recovery := lifecycle.EditRecovery(task)
+	if lifecycle.GetStateEpoch(point) == task.Epoch {
+		recovery.FailedResumeCount = 0
+	}
+	recovery.Points = append(slices.Clip(recovery.Points), point)
+	recovery.LastVersion = &ledgerpb.Content{Epoch: point.Content.Epoch, Sequence: point.Content.Sequence}
+	m.syncPoints(task, object)
+	return nil
+}
+
+// holdsPoint reports whether the replica has the point with the version of content on its cell's current disk.
+func (m *Manager) holdsPoint(replica *ledgerpb.Replica, content *ledgerpb.Content) bool {
+	return replica.GetPoint() != nil && ledger.CompareVersions(replica.Point, content) == 0 && m.state.IsCurrent(replica)
+}
+
+// listPointHolders returns the cells that hold the point and whose liveness is at least minLiveness.
+func (m *Manager) listPointHolders(object *ledgerpb.Object, content *ledgerpb.Content, minLiveness ledgerpb.Liveness) (holders []string) {
+	for _, replica := range object.GetReplicas() {
+		if m.holdsPoint(replica, content) && m.state.Cell(replica.Cell).Record.Liveness >= minLiveness {
+			holders = append(holders, replica.Cell)
+		}
+	}
+	return holders
+}
+
+// isPointHeld reports whether any cell holds the point, and isPointAvailable whether a connected one does.
+func (m *Manager) isPointHeld(object *ledgerpb.Object, point *ledgerpb.Checkpoint) bool {
+	return len(m.listPointHolders(object, point.Content, ledgerpb.Liveness_LIVENESS_LOST)) > 0
+}
+
+func (m *Manager) isPointAvailable(object *ledgerpb.Object, point *ledgerpb.Checkpoint) bool {
+	return len(m.listPointHolders(object, point.Content, ledgerpb.Liveness_LIVENESS_CONNECTED)) > 0
+}
+
+// syncPoints makes the points of task, a new record, and those of the replicas of object, a mutable record, agree.
+// It leaves a resume point that has no holder to resolveResumePoint, which also rewinds the task's progress.
+func (m *Manager) syncPoints(task *ledgerpb.Task, object *ledgerpb.Object) {
+	var points []*ledgerpb.Checkpoint
+	for _, old := range ledger.GetPoints(task) {
+		isResumePoint := old == ledger.GetResumePoint(task) && !ledger.HasSavedInstance(task)
+		if ledger.IsFinished(task) || !isResumePoint && !m.isPointHeld(object, old) {
+			continue
+		}
+		holders := m.listPointHolders(object, old.Content, ledgerpb.Liveness_LIVENESS_UNREACHABLE)
+		points = append(points, &ledgerpb.Checkpoint{
+			Content: old.Content, WorkDone: old.WorkDone, CommittedAt: old.CommittedAt, StateEpoch: old.StateEpoch,
+			OutputCount: old.OutputCount, NewOutputs: old.NewOutputs, Holders: holders,
+			HasRemoteHolder: slices.ContainsFunc(holders, func(name string) bool { return m.isRemote(task, name) }),
+		})
+	}
+	if len(ledger.GetPoints(task)) > 0 {
+		lifecycle.EditRecovery(task).Points = points
+	}
+	for _, replica := range object.Replicas {
+		if ledger.FindPoint(task, replica.Point) == nil {
+			replica.Point = nil
+		}
+		if ledger.FindPoint(task, replica.FetchingPoint) == nil {
+			replica.FetchingPoint = nil
+		}
+		replica.IsPartner = replica.IsPartner && !ledger.IsFinished(task)
+	}
+}
+
+// isRemote reports whether the named cell is on another platform than the task's.
+func (m *Manager) isRemote(task *ledgerpb.Task, cellName string) bool {
+	return m.FindPlatformOf(cellName) != m.FindPlatformOf(task.Cell)
+}
+
+// chooseResumePoint discards the last points of task, the new record of a new instance
+// on cell, that no disk has any more, or all if the cell's agent cannot restore one.
+func (m *Manager) chooseResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object, cell *ledgerpb.Cell) {
+	points := ledger.GetPoints(task)
+	keptCount := len(points)
+	for keptCount > 0 && (!cell.Agent.GetSupportsRecoveryPoints() || !m.isPointHeld(object, points[keptCount-1])) {
+		keptCount--
+	}
+	if keptCount < len(points) {
+		lifecycle.TruncatePoints(task, keptCount)
+		lifecycle.RewindProgress(now, task)
+	}
+}
+
+// repairPoints returns the next revision of old, which may be nil, after a change
+// of its points' holders, or old if it needs none. object is a mutable record.
+func (m *Manager) repairPoints(now int64, old *ledgerpb.Task, object *ledgerpb.Object) *ledgerpb.Task {
+	if len(ledger.GetPoints(old)) == 0 {
+		return old
+	}
+	task := lifecycle.CopyTask(old)
+	m.resolveResumePoint(now, task, object)
+	m.syncPoints(task, object)
+	if proto.Equal(task.Recovery, old.Recovery) {
+		return old
+	}
+	return task
+}
+
+// resolveResumePoint waits for a resume point that no connected cell holds, and then returns task, a new record, to an earlier one.
+func (m *Manager) resolveResumePoint(now int64, task *ledgerpb.Task, object *ledgerpb.Object) {
+	points := ledger.GetPoints(task)
+	last := points[len(points)-1]
+	// The liveness monitor decides for an instance whose own cell is silent.
+	isSettled := ledger.HasSavedInstance(task) || ledger.IsStarted(task) && !lifecycle.IsConnected(m.state, task.Cell)
+	if isSettled || m.isPointAvailable(object, last) {
+		lifecycle.EditRecovery(task).WaitUntil = 0
+		return
+	}
+	keptCount, fallback := len(points)-1, task.Checkpoint
+	if m.isPointHeld(object, last) {
+		for keptCount > 0 && !m.isPointAvailable(object, points[keptCount-1]) {
+			keptCount--
+		}
+		if keptCount > 0 {
+			fallback = points[keptCount-1]
+		} else if ledger.HasData(object.Content) && !m.hasConnectedHolder(object) {
+			return
+		}
+		if task.Recovery.WaitUntil == 0 {
+			lifecycle.EditRecovery(task).WaitUntil = now + computeResetWait(now, task, fallback)
+		}
+		if now < task.Recovery.WaitUntil {
+			return
+		}
+	}
+	lifecycle.TruncatePoints(task, keptCount)
+	lifecycle.ReleaseCell(now, task)
+	lifecycle.RewindProgress(now, task)
+	m.planner.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_CELL_LOST)
+}
+
+// computeResetWait returns how long the task waits for its resume point rather than resume from fallback, which may be nil.
+// It leaves half of the slack that fallback has, unless that has none.
+func computeResetWait(now int64, task *ledgerpb.Task, fallback *ledgerpb.Checkpoint) int64 {
+	slack := lifecycle.ComputeRestartExpiry(task, fallback) - now
+	if slack <= 0 {
+		return maxResetWait
+	}
+	lostTime := (ledger.GetResumePoint(task).WorkDone - fallback.GetWorkDone()) / task.Spec.Power
+	return min(resetWaitFactor*lostTime, maxResetWait, slack/2)
+}
+
+// recordPointCopy records that the replica of object, a mutable record, has verified or lost the reported point.
+// It reports whether the report concerns the point that the replica holds or fetches.
+func recordPointCopy(replica *ledgerpb.Replica, version *ledgerpb.Content, isVerified bool) bool {
+	switch {
+	case isVerified && replica.FetchingPoint != nil && ledger.CompareVersions(replica.FetchingPoint, version) == 0:
+		replica.Point, replica.FetchingPoint = replica.FetchingPoint, nil
+	case !isVerified && replica.Point != nil && ledger.CompareVersions(replica.Point, version) == 0:
+		replica.Point = nil
+	default:
+		return false
+	}
+	return true
+}
