@@ -120,7 +120,9 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 		if !isStored {
 			return core.Result{Status: core.StatusLost}
 		}
-		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool { return ledger.CompareVersions(content, operation.Content) < 0 })
+		a.cell.deleteVersions(id, func(content *ledgerpb.Content) bool {
+			return ledger.CompareVersions(content, operation.Content) < 0 && ledger.CompareVersions(content, operation.Retained) != 0
+		})
 	case core.OperationProbe:
 		if a.cell.disk.isFull {
 			return core.Result{Status: core.StatusFailed, Message: "no space left on device"}
@@ -134,7 +136,7 @@ func (a *agent) executeOperation(operation *core.Operation) core.Result {
 }
 
 func (a *agent) startJob(operation *core.Operation) core.Result {
-	started, content := &job{task: operation.Task}, operation.Task.Checkpoint.GetContent()
+	started, content := &job{task: operation.Task}, ledger.GetResumePoint(operation.Task).GetContent()
 	if a.cell.cannotStartJobs {
 		return core.Result{Status: core.StatusFailed, Message: "too many open files"}
 	}
@@ -145,6 +147,9 @@ func (a *agent) startJob(operation *core.Operation) core.Result {
 		}
 		started.jobState = version.state
 		a.fleet.counters["jobs restored"]++
+		if len(ledger.GetPoints(operation.Task)) > 0 {
+			a.fleet.counters["jobs restored from a recovery point"]++
+		}
 	}
 	a.jobs[operation.ID] = started
 	return core.Result{Content: content}

@@ -117,7 +117,7 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 		MaxDuration:        duration.Milliseconds(),
 		Deadline:           w.getTrueTime().Add(duration + w.DrawDuration(0, 20*time.Second)).UnixMilli(),
 		Priority:           world.DrawOne(w.World, umbrav1.Priority_PRIORITY_BATCH, umbrav1.Priority_PRIORITY_STANDARD, umbrav1.Priority_PRIORITY_CRITICAL),
-		StateBytes:         world.DrawOne[int64](w.World, 0, 1_000_000, 1_000_000, 50_000_000),
+		StateBytes:         world.DrawOne[int64](w.World, 0, 1_000_000, 1_000_000, 50_000_000, 50_000_000, 150_000_000),
 		DirtyMillionths:    100_000,
 		CheckpointInterval: world.DrawOne[int64](w.World, 0, 1_000, 1_000, 2_000),
 		MaxAttempts:        1,

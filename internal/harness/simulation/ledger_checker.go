@@ -179,6 +179,7 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 		c.Failf("P1: %v follows %v", taskSummary{task}, old)
 	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
 		l.checkDecision(old, task)
+		l.checkPoints(old, task)
 		l.checkCheckpoint(old, task)
 	}
 	l.recordOwner(task)
@@ -224,10 +225,16 @@ func (l *ledgerChecker) checkCheckpoint(old, task *ledgerpb.Task) {
 	wasStarted := old.GetStatus() == ledgerpb.Status_STATUS_STARTED
 	isNew := getVersionKey(0, content) != getVersionKey(0, old.GetCheckpoint().GetContent())
 	if wasStarted && task.Status == ledgerpb.Status_STATUS_STARTED && task.Cell != old.Cell {
-		if c.counters["moves committed"]++; !isNew || task.Epoch <= old.Epoch {
+		c.counters["moves committed"]++
+		final := content
+		if points := task.Recovery.GetPoints(); len(points) > 0 {
+			final = points[len(points)-1].Content
+			c.counters["moves committed as a recovery point"]++
+		}
+		if !isNewPoint(old, final) || task.Epoch <= old.Epoch {
 			c.Failf("P3: task %d moved to %s without a final checkpoint and a new epoch", task.Id, task.Cell)
 		}
-		if len(content.GetStateTree()) > 0 && !slices.Contains(l.holders[getVersionKey(task.Id, content)], task.Cell) {
+		if len(final.GetStateTree()) > 0 && !slices.Contains(l.holders[getVersionKey(task.Id, final)], task.Cell) {
 			c.Failf("P3: task %d moved to %s, which has not stored its checkpoint", task.Id, task.Cell)
 		}
 	}
@@ -291,6 +298,11 @@ func (l *ledgerChecker) recordCopy(id uint64, content *ledgerpb.Content, cell st
 func (l *ledgerChecker) recordDeletion(id uint64, content *ledgerpb.Content, cell string) {
 	key, object := getVersionKey(id, content), l.objects[id]
 	l.holders[key] = slices.DeleteFunc(l.holders[key], func(holder string) bool { return holder == cell })
+	if slices.ContainsFunc(object.GetReplicas(), func(replica *ledgerpb.Replica) bool {
+		return replica.Cell == cell && getVersionKey(id, replica.Point) == key
+	}) && !object.Deleted {
+		l.cluster.Failf("%s deleted its copy of the recovery point %+v, which the ledger counts", cell, key)
+	}
 	if object == nil || object.Deleted || getVersionKey(id, object.Content) != key {
 		return
 	}

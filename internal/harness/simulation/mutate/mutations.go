@@ -20,7 +20,7 @@ func listMutations() []mutation {
 	return append(listSyncMutations(), []mutation{
 		{name: "epoch-check", edits: []edit{
 			{"planner/commit/committer.go", " || task.Epoch != instance.Epoch || task.Cell != cellName {", " {"},
-			{"planner/replication/checkpoints.go", "content.GetEpoch() != old.Epoch || ", ""},
+			{"planner/replication/checkpoints.go", "content.GetEpoch() != task.Epoch || ", ""},
 			{"ledger/task_invariants.go", " || content.GetEpoch() != old.Epoch {", " {"},
 			{"ledger/task_invariants.go", "if task.Epoch != expectedEpoch {", "if task.Epoch != expectedEpoch && !IsFinished(task) {"},
 		}},

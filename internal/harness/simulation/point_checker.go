@@ -1,0 +1,55 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+)
+
+// isNewPoint reports whether old has neither a recovery point nor a checkpoint with the version of content.
+func isNewPoint(old *ledgerpb.Task, content *ledgerpb.Content) bool {
+	return !slices.ContainsFunc(append([]*ledgerpb.Checkpoint{old.GetCheckpoint()}, old.GetRecovery().GetPoints()...), func(saved *ledgerpb.Checkpoint) bool {
+		return getVersionKey(0, saved.GetContent()) == getVersionKey(0, content)
+	})
+}
+
+// checkPoints checks that the state of each recovery point continues that of its predecessor, and that
+// a new point comes from the current instance and is on the disks that it names.
+func (l *ledgerChecker) checkPoints(old, task *ledgerpb.Task) {
+	c, ancestor := l.cluster, task.Checkpoint.GetContent()
+	for _, point := range task.Recovery.GetPoints() {
+		if !l.descendsFrom(point.Content, ancestor) {
+			c.Failf("P3: task %d has the recovery point {%v}, which does not descend from {%v}", task.Id, point.Content, ancestor)
+		}
+		ancestor = point.Content
+		if !isNewPoint(old, point.Content) {
+			continue
+		}
+		c.counters["recovery points recorded"]++
+		if old.GetStatus() != ledgerpb.Status_STATUS_STARTED || point.Content.Epoch != old.Epoch {
+			c.Failf("P3: task %d recorded a recovery point of epoch %d in epoch %d", task.Id, point.Content.Epoch, old.GetEpoch())
+		}
+		for _, holder := range point.Holders {
+			if !slices.Contains(l.holders[getVersionKey(task.Id, point.Content)], holder) {
+				c.Failf("P3: task %d recorded a recovery point that its holder %s has not stored", task.Id, holder)
+			}
+		}
+	}
+	if last := old.GetRecovery().GetPoints(); len(last) > 0 && isLive(task) && !l.descendsFrom(ancestor, last[len(last)-1].Content) {
+		c.counters["branches discarded"]++
+	}
+}
+
+// descendsFrom reports whether the outputs in content include those in ancestor. Either may be nil.
+func (l *ledgerChecker) descendsFrom(content, ancestor *ledgerpb.Content) bool {
+	digest, ancestorDigest := getLastDigest(content), getLastDigest(ancestor)
+	for digest != ancestorDigest && digest != "" {
+		digest = l.stagedOutputs[digest].Name
+	}
+	return digest == ancestorDigest
+}
+
+func getLastDigest(content *ledgerpb.Content) string {
+	return strings.TrimPrefix(string(content.GetResultTree()), "tree:")
+}
