@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -30,7 +29,7 @@ func (p *taskParts) decodeTask(encoded []byte) (*ledgerpb.Task, error) {
 }
 
 func (p *taskParts) decodeLiveTask(encoded string) *ledgerpb.Task {
-	task, err := p.decodeTask(unsafe.Slice(unsafe.StringData(encoded), len(encoded))) // Decoding only reads its input.
+	task, err := p.decodeTask(viewBytes(encoded))
 	if err != nil {
 		panic(fmt.Sprintf("the encoding of a live task is corrupt in memory: %v", err))
 	}

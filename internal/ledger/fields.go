@@ -15,3 +15,19 @@ const (
 	TaskStatusField         protowire.Number = 6
 	SpecInputsField         protowire.Number = 13
 )
+
+// FindNumber reads a varint field of an encoded message, and skips the fields before it.
+func FindNumber(message []byte, field protowire.Number) (value uint64, found bool) {
+	for len(message) > 0 {
+		number, _, fieldBytes := protowire.ConsumeField(message)
+		if fieldBytes < 0 {
+			break
+		}
+		if number == field {
+			value, _ = protowire.ConsumeVarint(message[protowire.SizeTag(number):])
+			return value, true
+		}
+		message = message[fieldBytes:]
+	}
+	return 0, false
+}

@@ -113,8 +113,8 @@ func (p *Planner) failUnreportedTasks(now int64, cell *cellEntry) {
 	if cell.Record.Liveness != ledgerpb.Liveness_LIVENESS_CONNECTED || now < max(p.leaderSince, cell.connectedAt, cell.lackedHoldersAt)+exitTimeout {
 		return
 	}
-	for _, old := range slices.Collect(cell.Tasks()) {
-		if ledger.IsStarted(old) && old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
+	for _, old := range slices.Collect(cell.StartedTasks) {
+		if old.Cell == cell.name && now >= old.Spec.Deadline+exitTimeout {
 			task := lifecycle.CopyTask(old)
 			task.Failure = fmt.Sprintf("cell %q reported no exit within %v after the deadline", task.Cell, exitTimeout*time.Millisecond)
 			lifecycle.FinishTask(now, task, ledgerpb.Status_STATUS_FAILED)

@@ -27,7 +27,7 @@ type discardingStore struct {
 	sequence uint64
 }
 
-func (s *discardingStore) Load(func(*ledgerpb.Transaction)) (consensus.Position, error) {
+func (s *discardingStore) Load(func(ledger.StoredRecords)) (consensus.Position, error) {
 	return consensus.Position{}, nil
 }
 

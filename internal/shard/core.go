@@ -2,13 +2,11 @@ package shard
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -41,7 +39,7 @@ type Log interface {
 
 // Store is the part of store.Store that a Core uses.
 type Store interface {
-	Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error)
+	Load(visit func(ledger.StoredRecords)) (consensus.Position, error)
 	Append(store.Commit)
 	WrittenSequence() uint64
 	DurableIndex() uint64
@@ -218,25 +216,6 @@ func (c *Core) getTime() int64 { return max(c.log.Now().UnixMilli(), c.state.Tim
 func (c *Core) countUncommitted() int { return int(c.state.Sequence() - c.committedSequence) }
 
 func (c *Core) countUnwritten() int { return int(c.committedSequence - c.store.WrittenSequence()) }
-
-func (c *Core) loadState() error {
-	c.state = ledger.NewState()
-	c.resetPlanner()
-	// Jobs that are still running have the earlier publisher.
-	c.publisher = newPublisher()
-	position, err := c.store.Load(func(records *ledgerpb.Transaction) {
-		c.prefetchTasks(records.Tasks)
-		change := c.state.Load(records)
-		c.planner.ObserveLoaded(change)
-		c.publisher.publishChange(change)
-	})
-	if err != nil {
-		return fmt.Errorf("load live records: %w", err)
-	}
-	c.applied, c.committedSequence = position, c.state.Sequence()
-	c.finished = newFinishedTasks(c.committedSequence)
-	return nil
-}
 
 func (c *Core) handleEvent(event consensus.Event) error {
 	switch event.Kind {

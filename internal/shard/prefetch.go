@@ -77,20 +77,6 @@ func (c *Core) prefetchTransactions(chunk []*ledgerpb.Transaction) {
 	c.prefetchIndexes(replacedIDs)
 }
 
-// prefetchTasks loads what adding tasks to the ledger will read.
-func (c *Core) prefetchTasks(tasks []*ledgerpb.Task) {
-	prefetch.Structs(tasks)
-	for _, task := range tasks {
-		prefetch.Struct(task.Spec)
-		prefetch.Struct(task.Decision)
-		prefetch.String(task.RequestId)
-	}
-	for _, task := range tasks {
-		c.prefetchKeys.AddTask(task)
-	}
-	c.prefetchIndexes(nil)
-}
-
 // prefetchIndexes loads the entries of the live tasks with taskIDs and of prefetchKeys, which it resets.
 func (c *Core) prefetchIndexes(taskIDs []uint64) {
 	keys := &c.prefetchKeys

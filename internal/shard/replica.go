@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
 	"github.com/kobalt-orbital/umbra/internal/base/wait"
@@ -84,27 +85,18 @@ type LeaderView struct {
 func Open(config Config) (*Replica, error) {
 	config.FS = cmp.Or(config.FS, vfs.Default)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("shard", config.ID)
+	if config.IsUpgraded == nil {
+		config.IsUpgraded = func() bool { return true }
+	}
 	r := &Replica{config: config, inbox: make(chan func(), inboxCapacity), wake: wait.NewSignal(), stopped: make(chan struct{})}
-	err := r.openCore()
+	err := r.openParts()
 	if errors.Is(err, store.ErrCorrupt) {
-		err = r.openCore()
+		err = r.openParts()
 	}
 	if err != nil {
 		return nil, err
 	}
-	if config.IsUpgraded != nil {
-		r.core.isUpgraded = config.IsUpgraded
-	}
-	r.group, err = config.Host.OpenGroup(consensus.GroupConfig{
-		ID:            consensus.GroupID(config.ID),
-		Directory:     config.FS.PathJoin(config.Directory, logDirectoryName),
-		Durable:       r.core.AppliedPosition(),
-		Snapshots:     snapshotStore{r.store, r.core.isUpgraded},
-		ForceRecovery: config.ForceRecovery,
-	})
-	if err != nil {
-		return nil, errors.Join(err, r.store.Close())
-	}
+	r.core.isUpgraded = config.IsUpgraded
 	r.core.SetLog(r.group)
 	r.view.Store(&LeaderView{Changed: make(chan struct{})})
 	r.stats.Store(new(r.core.Stats()))
@@ -132,7 +124,9 @@ func (s snapshotStore) OpenSnapshot() (raftlog.Snapshot, error) {
 	return s.Store.OpenSnapshot()
 }
 
-func (r *Replica) openCore() (err error) {
+// openParts opens the store, and then reads the log while the core loads the live records.
+func (r *Replica) openParts() (err error) {
+	startedAt := time.Now()
 	r.store, err = store.Open(store.Config{
 		FS:        r.config.FS,
 		Directory: r.config.FS.PathJoin(r.config.Directory, storeDirectoryName),
@@ -142,10 +136,34 @@ func (r *Replica) openCore() (err error) {
 	if err != nil {
 		return err
 	}
-	if r.core, err = NewCore(r.store, r.config.Logger); err != nil {
-		return errors.Join(err, r.store.Err(), r.store.Close())
+	storeTime := time.Since(startedAt)
+	var logOpening errgroup.Group
+	logOpening.Go(r.openGroup)
+	r.core, err = NewCore(r.store, r.config.Logger)
+	logErr := logOpening.Wait()
+	if err == nil && logErr == nil {
+		r.config.Logger.Info("replica opened", "live_tasks", r.core.state.TaskCount(), "store_time", storeTime, "load_time", time.Since(startedAt)-storeTime)
+		return nil
 	}
-	return nil
+	if logErr == nil {
+		logErr = r.group.Close()
+	}
+	return errors.Join(err, logErr, r.store.Err(), r.store.Close())
+}
+
+func (r *Replica) openGroup() error {
+	durable, err := r.store.ReadPosition()
+	if err != nil {
+		return err
+	}
+	r.group, err = r.config.Host.OpenGroup(consensus.GroupConfig{
+		ID:            consensus.GroupID(r.config.ID),
+		Directory:     r.config.FS.PathJoin(r.config.Directory, logDirectoryName),
+		Durable:       durable,
+		Snapshots:     snapshotStore{r.store, r.config.IsUpgraded},
+		ForceRecovery: r.config.ForceRecovery,
+	})
+	return err
 }
 
 // Group returns the replica's Raft group, for status and membership changes.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -30,7 +29,7 @@ func InstallSnapshot(fs vfs.FS, directory string, snapshot io.Reader) error {
 func ReadState(fs vfs.FS, directory string) (*ledger.State, error) {
 	state := ledger.NewState()
 	return state, useStore(fs, directory, func(opened *store.Store) error {
-		_, err := opened.Load(func(records *ledgerpb.Transaction) { state.Load(records) })
+		_, err := opened.Load(func(records ledger.StoredRecords) { state.LoadStored(records, runConcurrently) })
 		return err
 	})
 }
@@ -44,7 +43,7 @@ func Rebase(fs vfs.FS, directory string, now int64) error {
 	}
 	return useStore(fs, directory, func(opened *store.Store) error {
 		state := ledger.NewState()
-		position, err := opened.Load(func(records *ledgerpb.Transaction) { state.Load(records) })
+		position, err := opened.Load(func(records ledger.StoredRecords) { state.LoadStored(records, runConcurrently) })
 		if err != nil {
 			return err
 		}

@@ -1,27 +1,37 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"runtime"
 
 	"github.com/kobalt-orbital/umbra/internal/base/raftlog"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// loadChunkRecords is the number of tasks or objects in one transaction of Load. So many fit in a core's cache.
-const loadChunkRecords = 128
+// loadChunkRecords is the number of tasks or objects in one part of Load. It spreads the cost of waking goroutines.
+const loadChunkRecords = 2048
 
-// Load passes every live record to visit, cells before tasks before objects,
-// and returns the log position that they reflect. It reads no history.
-// Nothing may have been appended since Open or InstallSnapshot.
-func (s *Store) Load(visit func(*ledgerpb.Transaction)) (raftlog.Position, error) {
+// ReadPosition returns the log position that the written records reflect.
+func (s *Store) ReadPosition() (raftlog.Position, error) {
 	progress, err := s.readProgress()
 	if err != nil {
 		return raftlog.Position{}, err
 	}
-	visitChunk := func(chunk *ledgerpb.Transaction) {
+	return getPosition(progress), nil
+}
+
+// Load passes every live record to visit, cells before tasks before objects,
+// and returns the log position that they reflect. It reads no history.
+// Nothing may have been appended since Open or InstallSnapshot.
+func (s *Store) Load(visit func(ledger.StoredRecords)) (raftlog.Position, error) {
+	progress, err := s.readProgress()
+	if err != nil {
+		return raftlog.Position{}, err
+	}
+	visitChunk := func(chunk ledger.StoredRecords) {
 		chunk.Sequence, chunk.Time = progress.Sequence, progress.Time
 		visit(chunk)
 	}
@@ -35,44 +45,55 @@ func (s *Store) Load(visit func(*ledgerpb.Transaction)) (raftlog.Position, error
 	if err != nil {
 		return raftlog.Position{}, err
 	}
-	visitChunk(first)
-	return getPosition(progress), errors.Join(
-		scanChunks(s, tableLiveTasks, s.restoreLiveSpecs, func(tasks []*ledgerpb.Task) { visitChunk(&ledgerpb.Transaction{Tasks: tasks}) }),
-		scanChunks(s, tableObjects, nil, func(objects []*ledgerpb.Object) { visitChunk(&ledgerpb.Transaction{Objects: objects}) }),
-	)
+	visitChunk(ledger.StoredRecords{Transaction: first})
+	return getPosition(progress), errors.Join(s.scanChunks(tableLiveTasks, s.decodeTasks, visitChunk), s.scanChunks(tableObjects, s.decodeObjects, visitChunk))
 }
 
-// scanChunks visits every record of a table, in order. Other goroutines read and decode the chunks ahead,
-// and pass each to complete unless that is nil.
-func scanChunks[R any, M message[R]](s *Store, table byte, complete func([]M) error, visit func([]M)) (err error) {
+func (s *Store) decodeTasks(rows []string) (records ledger.StoredRecords, err error) {
+	records = ledger.StoredRecords{Transaction: &ledgerpb.Transaction{Tasks: make([]*ledgerpb.Task, len(rows))}, EncodedTasks: rows}
+	for index, row := range rows {
+		if records.Tasks[index], err = ledger.DecodeStoredTask(row); err != nil {
+			return records, s.reportCorruption(fmt.Errorf("a live task: %w", err))
+		}
+	}
+	return records, s.restoreLiveSpecs(records.Tasks)
+}
+
+func (s *Store) decodeObjects(rows []string) (ledger.StoredRecords, error) {
+	records := ledger.StoredRecords{Transaction: &ledgerpb.Transaction{}}
+	for _, row := range rows {
+		object := &ledgerpb.Object{}
+		if err := s.decodeRecord([]byte{tableObjects}, []byte(row), object); err != nil {
+			return records, err
+		}
+		records.Objects = append(records.Objects, object)
+	}
+	return records, nil
+}
+
+// scanChunks visits every record of a table, in order. Other goroutines read and decode the chunks ahead.
+func (s *Store) scanChunks(table byte, decode func(rows []string) (ledger.StoredRecords, error), visit func(ledger.StoredRecords)) (err error) {
 	type chunk struct {
-		records []M
+		records ledger.StoredRecords
 		err     error
 	}
-	chunks := make(chan chan chunk, 8*runtime.GOMAXPROCS(0))
-	startDecoding := func(rows []row, scanErr error) {
+	chunks := make(chan chan chunk, runtime.GOMAXPROCS(0))
+	startDecoding := func(rows []string, scanErr error) {
 		result := make(chan chunk, 1)
 		chunks <- result
 		go func() {
-			decoded := chunk{make([]M, len(rows)), scanErr}
-			for index, row := range rows {
-				decoded.records[index] = new(R)
-				decoded.err = cmp.Or(decoded.err, s.decodeRecord(row.key, row.value, decoded.records[index]))
-			}
-			if decoded.err == nil && complete != nil {
-				decoded.err = complete(decoded.records)
-			}
-			result <- decoded
+			records, err := decode(rows)
+			result <- chunk{records, cmp.Or(scanErr, err)}
 		}()
 	}
 	go func() {
 		defer close(chunks)
-		var rows []row
-		scanErr := s.scanRows(makeNumberKey(table), nil, func(key, value []byte) (bool, error) {
-			rows = append(rows, row{key: bytes.Clone(key), value: bytes.Clone(value)})
+		var rows []string
+		scanErr := s.scanRows(makeNumberKey(table), nil, func(_, value []byte) (bool, error) {
+			rows = append(rows, string(value))
 			if len(rows) == loadChunkRecords {
 				startDecoding(rows, nil)
-				rows = make([]row, 0, loadChunkRecords)
+				rows = make([]string, 0, loadChunkRecords)
 			}
 			return true, nil
 		})

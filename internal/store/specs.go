@@ -23,7 +23,7 @@ const (
 
 // MayOmitSpecs reports whether the tasks of an encoded storepb.Batch may lack their specs.
 func MayOmitSpecs(batch []byte) bool {
-	version, _ := findNumber(batch, ledger.BatchFormatVersionField)
+	version, _ := ledger.FindNumber(batch, ledger.BatchFormatVersionField)
 	return version > InlineFormatVersion
 }
 

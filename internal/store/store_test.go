@@ -59,7 +59,13 @@ func (f *fixture) close() {
 
 func (f *fixture) loadState() raftlog.Position {
 	f.state = ledger.NewState()
-	return require.Value(f.Load(func(records *ledgerpb.Transaction) { f.state.Load(records) }))
+	return require.Value(f.Load(func(records ledger.StoredRecords) {
+		f.state.LoadStored(records, func(parts ...func()) {
+			for _, part := range parts {
+				part()
+			}
+		})
+	}))
 }
 
 func (f *fixture) commit(transaction *ledgerpb.Transaction) {

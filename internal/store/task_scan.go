@@ -77,7 +77,7 @@ func (p rowPrefilter) mayMatch(row []byte) bool {
 		return true
 	}
 	// Nested messages use the same field number, so a byte search would match most rows.
-	status, found := findNumber(row, ledger.TaskStatusField)
+	status, found := ledger.FindNumber(row, ledger.TaskStatusField)
 	return !found || slices.Contains(p.statuses, ledgerpb.Status(status))
 }
 

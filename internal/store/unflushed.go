@@ -145,7 +145,7 @@ func (y *unflushedTasks) addBatch(batch []byte, lastSequence, floor uint64, star
 		for record := tasks.ScanNext(); record != nil; record = tasks.ScanNext() {
 			start := cap(batch) - cap(record)
 			location := recordLocation{segment.number, uint32(start), uint32(start + len(record))}
-			if id, _ := findNumber(record, ledger.TaskIDField); id == segment.getFirstID()+uint64(index) {
+			if id, _ := ledger.FindNumber(record, ledger.TaskIDField); id == segment.getFirstID()+uint64(index) {
 				segment.records[index] = location
 			} else if id > floor {
 				*y.locateRecord(id) = location
@@ -180,7 +180,7 @@ func (y *unflushedTasks) addRows(floor uint64, liveTasks, shortTasks *tableTail)
 				continue
 			}
 			tail := liveTasks
-			if status, _ := findNumber(record, ledger.TaskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
+			if status, _ := ledger.FindNumber(record, ledger.TaskStatusField); isFinishedStatus(ledgerpb.Status(status)) {
 				tail = shortTasks
 			}
 			tail.addRow(segment.getFirstID()+uint64(index), record)

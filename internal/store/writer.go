@@ -19,7 +19,11 @@ const (
 	// A flush after flushInterval or flushLogBytes bounds the replay after a crash.
 	flushInterval = 15 * time.Second
 	flushLogBytes = 96 << 20
-	flushBytes    = memTableBytes * 2 / 3
+	// Fewer bytes suffice after minFlushInterval, so a moderate load replays less and flushes no more often than a high one.
+	minFlushInterval = 2 * time.Second
+	minFlushLogBytes = 24 << 20
+
+	flushBytes = memTableBytes * 2 / 3
 )
 
 // writer turns commits into Pebble batches. Store.writerMutex guards it.
@@ -127,8 +131,9 @@ func (s *Store) writeAndFlush() error {
 		}
 	default:
 	}
+	age := time.Since(w.lastFlushTime)
 	isDue := w.unflushedBytes >= flushBytes || w.unflushedLogBytes >= flushLogBytes ||
-		w.unflushedBytes > 0 && time.Since(w.lastFlushTime) >= flushInterval
+		w.unflushedLogBytes >= minFlushLogBytes && age >= minFlushInterval || w.unflushedBytes > 0 && age >= flushInterval
 	if isDue && w.flushDone == nil {
 		return s.startFlush()
 	}

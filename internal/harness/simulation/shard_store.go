@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/store"
 )
@@ -86,7 +87,7 @@ func findLastRecord(transactions []*ledgerpb.Transaction, requestID string) *led
 	return nil
 }
 
-func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position, error) {
+func (s *shardStore) Load(visit func(ledger.StoredRecords)) (consensus.Position, error) {
 	header, settings := &ledgerpb.Transaction{}, map[string]*ledgerpb.Setting{}
 	cells, tasks, objects := map[string]*ledgerpb.Cell{}, map[uint64]*ledgerpb.Task{}, map[uint64]*ledgerpb.Object{}
 	for _, transaction := range s.transactions {
@@ -109,12 +110,12 @@ func (s *shardStore) Load(visit func(*ledgerpb.Transaction)) (consensus.Position
 	}
 	header.Cells = listByKey(cells)
 	header.Settings = slices.DeleteFunc(listByKey(settings), func(setting *ledgerpb.Setting) bool { return len(setting.Value) == 0 })
-	visit(header)
-	visit(&ledgerpb.Transaction{
+	visit(ledger.StoredRecords{Transaction: header})
+	visit(ledger.StoredRecords{Transaction: &ledgerpb.Transaction{
 		Sequence: header.Sequence, Time: header.Time,
 		Tasks:   slices.DeleteFunc(listByKey(tasks), func(task *ledgerpb.Task) bool { return !isLive(task) }),
 		Objects: slices.DeleteFunc(listByKey(objects), (*ledgerpb.Object).GetDeleted),
-	})
+	}})
 	return s.position, nil
 }
 

@@ -60,11 +60,11 @@ func (m *Monitor) RegisterAgent(now int64, registration *ledgerpb.Registration) 
 // that are not in retained. Each keeps its reservation, under a new epoch.
 func (m *Monitor) restartLostInstances(now int64, cell *ledger.Cell, retained []*ledgerpb.Instance) []*ledgerpb.Task {
 	var tasks []*ledgerpb.Task
-	for old := range cell.Tasks() {
+	for old := range cell.StartedTasks {
 		isRetained := slices.ContainsFunc(retained, func(instance *ledgerpb.Instance) bool {
 			return instance.TaskId == old.Id && instance.Epoch == old.Epoch
 		})
-		if ledger.IsStarted(old) && old.Cell == cell.Record.Name && !isRetained {
+		if old.Cell == cell.Record.Name && !isRetained {
 			task := lifecycle.CopyTask(old)
 			lifecycle.FenceInstance(now, task)
 			m.placer.DecideOrReject(now, task, umbrav1.ReasonCode_REASON_CODE_INSTANCE_RESTARTED)

@@ -13,15 +13,10 @@ import (
 
 // MakeFullUpdate returns the whole schedule of a cell.
 func MakeFullUpdate(cell *ledger.Cell, sequence uint64) *agentpb.ScheduleUpdate {
-	update := &agentpb.ScheduleUpdate{
-		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record, Objects: cell.ListScheduledObjects(),
+	return &agentpb.ScheduleUpdate{
+		Cell: cell.Record.Name, Sequence: sequence, Full: true, Record: cell.Record,
+		Objects: cell.ListScheduledObjects(), Tasks: slices.Collect(cell.StartedTasks),
 	}
-	for task := range cell.Tasks() {
-		if ledger.IsStarted(task) {
-			update.Tasks = append(update.Tasks, task)
-		}
-	}
-	return update
 }
 
 // AddChange merges a change into the update of each cell whose
