@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,7 +51,14 @@ func newAgentCommand() *cobra.Command {
 	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
 	addLogLevelFlag(command, &options.logLevel)
-	flags.BoolVar(&config.HasSessionPerCell, "session-per-cell", false, "connect each cell by itself, to load the servers as one process a cell would")
+	flags.IntVar(&config.CellsPerSession, "cells-per-session", 0, "open a connection for every `count` cells, to load the servers as smaller processes would")
+	flags.BoolFunc("session-per-cell", "the same as --cells-per-session 1", func(value string) error {
+		isSet, err := strconv.ParseBool(value)
+		if isSet {
+			config.CellsPerSession = 1
+		}
+		return err
+	})
 	addFaultSocketFlag(command, &options.faultSocket)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if options.credentialsDirectory == "" || config.DataDirectory == "" || config.HardwareAddress == "" {

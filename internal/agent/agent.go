@@ -54,9 +54,9 @@ type Config struct {
 	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
 	ExecDriver      driver.Driver
 	ExecUnavailable string
-	// HasSessionPerCell gives each cell a connection of its own, which only costs more. It is
-	// for loading the servers as one agent process a cell would; see journal/scale-out.md.
-	HasSessionPerCell bool
+	// CellsPerSession, if positive, bounds the cells of one connection, which only costs more. It is
+	// for loading the servers as one agent process a cell or a platform would; see journal/agent-connections.md.
+	CellsPerSession int
 	// Dial connects to servers and peers, but not to the sensor.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// WrapTransfer wraps each authenticated connection to a peer.

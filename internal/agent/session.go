@@ -104,7 +104,7 @@ func (a *agent) startSessions() {
 	for _, c := range a.cells {
 		index, _ := slices.BinarySearch(platforms, c.platform)
 		s := sessionsByShard[shards[index]]
-		if s == nil || a.HasSessionPerCell {
+		if s == nil || len(s.cells) == a.CellsPerSession {
 			s = &session{agent: a, shard: shards[index], queued: wait.NewSignal()}
 			sessions, sessionsByShard[s.shard] = append(sessions, s), s
 		}
