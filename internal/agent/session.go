@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// leaderTimeout ends a session whose leader has missed several heartbeats.
-	leaderTimeout = 3 * agentpb.HeartbeatInterval
+	// leaderTimeout ends a session whose leader has missed heartbeats. The reconnector extends it in a large shard.
+	leaderTimeout = agentpb.MaxHeartbeatInterval + agentpb.HeartbeatInterval
 	// After heartbeatReplyInterval milliseconds without a request, the next response is answered
 	// with an empty one. A heartbeat on a timer of its own would double an idle agent's wake-ups.
 	heartbeatReplyInterval = 300

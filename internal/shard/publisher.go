@@ -13,8 +13,11 @@ import (
 
 // Durations in milliseconds.
 const (
-	// keepaliveInterval leaves a maintenanceInterval of margin below agentpb.HeartbeatInterval.
-	keepaliveInterval = 400
+	// The keepalive intervals leave a maintenanceInterval of margin below agentpb.HeartbeatInterval and MaxHeartbeatInterval.
+	// Between them, a leader sends keepalivesPerMillisecond; see journal/agent-connections.md.
+	minKeepaliveInterval     = 400
+	maxKeepaliveInterval     = 900
+	keepalivesPerMillisecond = 4
 	// sendTimeout ends a session whose agent accepts nothing, which bounds its pending updates.
 	sendTimeout = 10_000
 )
@@ -155,6 +158,7 @@ func (p *publisher) sendResponses(now int64, shardCellCount int) {
 
 // maintainSessions schedules keepalives, and drops the closed and the stalled sessions, in the buckets that have become due.
 func (p *publisher) maintainSessions(now int64) {
+	keepaliveInterval := min(max(p.sessionCount.Load()/keepalivesPerMillisecond, minKeepaliveInterval), maxKeepaliveInterval)
 	for age := range min(now-p.wheelTime, maintenanceInterval) {
 		bucket := &p.wheel[(now-age)%maintenanceInterval]
 		previousCount := len(*bucket)

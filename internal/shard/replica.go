@@ -61,10 +61,11 @@ type Replica struct {
 	store  *store.Store
 
 	// inbox holds functions to run on the core's goroutine.
-	inbox   chan func()
-	wake    wait.Signal
-	stop    context.CancelFunc
-	stopped chan struct{}
+	inbox      chan func()
+	heartbeats heartbeatQueue
+	wake       wait.Signal
+	stop       context.CancelFunc
+	stopped    chan struct{}
 	// err is why the replica stopped by itself. It is set before stopped is closed.
 	err error
 
@@ -195,9 +196,14 @@ func (r *Replica) run(ctx context.Context) error {
 	defer workers.Wait()
 	r.core.runInBackground = workers.Go
 	var statsTime time.Time
+	var heartbeats []*Session
 	for ctx.Err() == nil {
 		for range len(r.inbox) {
 			(<-r.inbox)()
+		}
+		heartbeats = r.heartbeats.takeAll(heartbeats)
+		for _, session := range heartbeats {
+			r.core.recordHeartbeat(session)
 		}
 		if err := r.core.Step(); err != nil {
 			return err

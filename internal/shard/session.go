@@ -28,6 +28,8 @@ type Session struct {
 	term              uint64
 	lastHeartbeatTime int64
 	subscription
+	// isHeartbeatQueued belongs to the heartbeatQueue.
+	isHeartbeatQueued bool
 
 	// mutex guards the names of the cells whose registration has committed. Names are only appended.
 	mutex        sync.Mutex
@@ -103,7 +105,7 @@ func (c *Core) HandleSessionRequest(session *Session, request *agentpb.SessionRe
 
 // prepareSessionRequest is the part of HandleSessionRequest that may run on any goroutine. It returns the rest.
 func (c *Core) prepareSessionRequest(session *Session, request *agentpb.SessionRequest) (handle func()) {
-	foreignReport, cellNames := session.findForeignReport(request.Reports), session.listCells()
+	foreignReport := session.findForeignReport(request.Reports)
 	var calls []*call
 	if len(request.Registrations) > 0 {
 		calls = append(calls, c.newRegistrationCall(session, request.Registrations))
@@ -120,14 +122,18 @@ func (c *Core) prepareSessionRequest(session *Session, request *agentpb.SessionR
 			c.CloseSession(session)
 			return
 		}
-		if now := c.getTime(); now-session.lastHeartbeatTime >= heartbeatInterval {
-			session.lastHeartbeatTime = now
-			for _, name := range cellNames {
-				c.planner.RecordHeartbeat(now, name)
-			}
-		}
+		c.recordHeartbeat(session)
 		for _, call := range calls {
 			c.enqueueCall(call)
+		}
+	}
+}
+
+func (c *Core) recordHeartbeat(session *Session) {
+	if now := c.getTime(); c.isOpen(session) && now-session.lastHeartbeatTime >= heartbeatInterval {
+		session.lastHeartbeatTime = now
+		for _, name := range session.listCells() {
+			c.planner.RecordHeartbeat(now, name)
 		}
 	}
 }

@@ -64,6 +64,10 @@ func (r *Replica) ServeSession(stream SessionStream, first *agentpb.SessionReque
 	go func() {
 		var err error
 		for request := first; err == nil; request, err = stream.Recv() {
+			if len(request.Registrations)+len(request.Reports) == 0 {
+				r.heartbeats.add(session)
+				continue
+			}
 			refusals := removeUnauthorized(request, authorize)
 			handleRequest := r.core.prepareSessionRequest(session, request)
 			err = r.post(ctx, func() {

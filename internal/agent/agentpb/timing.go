@@ -7,6 +7,8 @@ const (
 	// HeartbeatInterval is the longest time that the leader sends nothing in a session. The agent
 	// answers when it has been idle too, and so is never idle for twice as long.
 	HeartbeatInterval = 500 * time.Millisecond
+	// MaxHeartbeatInterval replaces it on a leader with thousands of sessions.
+	MaxHeartbeatInterval = time.Second
 	// MaxMessageBytes bounds one message of a session, in each direction.
 	MaxMessageBytes = 64 << 20
 )

@@ -83,7 +83,9 @@ func New(config Config) *Gateway {
 	g.callPacer, g.handshakePacer = newPacer(callsPerRound), newPacer(handshakesPerRound)
 	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
 	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(g.admitCall))
-	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive))
+	g.nodeServer = g.newGRPCServer(maxNodeMessageBytes, encoding.GetCodecV2(proto.Name), cmp.Or(config.NodeKeepalive, defaultKeepalive),
+		// TLS already buffers a whole record, and a second buffer would take 32 KiB for each agent.
+		grpc.ReadBufferSize(0))
 	var protocols http.Protocols
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
