@@ -12,8 +12,7 @@
 //   - restore.go and recovery.go run on a stopped server.
 //
 // Admission of a call
-//   - interceptor.go applies access.go (who may call what), tenant_limits.go
-//     and submission_gate.go.
+//   - interceptor.go applies access.go (who may call what) and admission.go (when).
 //
 // Reaching the shards
 //   - Package shardclient runs commands and queries, and package submission selects a task's shard.

@@ -9,12 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// maxCallsInFlight bounds the memory of tenants' unary calls. Other roles are
-// exempt, so that limits are published and operators get in during an overload.
-const maxCallsInFlight = 32768
-
-var errOverloaded = status.Error(codes.ResourceExhausted, "the server is overloaded; nothing was changed, and the call is safe to retry")
-
 func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
 	startedAt := time.Now()
 	defer func() { s.metrics.recordCall(info.FullMethod, err, time.Since(startedAt)) }()
@@ -22,24 +16,16 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	admitted, err := s.tenantLimiter.admitCall(ctx, origin)
+	admitted, err := s.admission.admitCall(ctx, origin)
 	if err != nil {
 		return nil, err
 	}
 	defer admitted.end()
 	// A shutdown does not wait for nodes' calls, some of which are long polls.
 	if origin.node == nil {
-		callCount := s.callsInFlight.Add(1)
+		s.callsInFlight.Add(1)
 		defer s.callsInFlight.Add(-1)
-		if callCount > maxCallsInFlight && origin.role == roleTenant {
-			return nil, errOverloaded
-		}
 	}
-	requestCount := countAssumedRequests(info.FullMethod)
-	if err := s.gate.acquire(ctx, origin, requestCount, gateTimeout); err != nil {
-		return nil, err
-	}
-	defer s.gate.release(origin, requestCount)
 	response, err = handler(context.WithValue(ctx, callerKey{}, origin), request)
 	if code := status.Code(err); (code == codes.Canceled || code == codes.DeadlineExceeded) && ctx.Err() == nil {
 		// The caller is still waiting, so a shutdown or a timeout of the server's own ended the work.
@@ -54,7 +40,7 @@ func (s *Server) interceptStream(implementation any, stream grpc.ServerStream, i
 	if err != nil {
 		return err
 	}
-	admitted, err := s.tenantLimiter.admitCall(stream.Context(), origin)
+	admitted, err := s.admission.admitCall(stream.Context(), origin)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 		require.Value(c.tenant.Submit(ctx, strconv.Itoa(index), newLargeSpec()))
 	}
 	// Responses that were read hold nothing.
-	for range gateway.SendBudgetBytes / pageBytes {
+	for range 2 * gateway.MaxShareBytes / pageBytes {
 		if page := require.Value(tasks.ListTasks(ctx, request, token)); page.NextPageToken == "" {
 			t.Fatalf("one page has all %d named tasks, expected it to end at %d bytes", len(page.Tasks), pageBytes)
 		}
@@ -60,7 +60,7 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 		append(client.NewDialOptions(pki.NewJoinConfig(string(c.secrets.AuthoritiesPEM()))), grpc.WithInitialWindowSize(64<<10))...))
 	defer connection.Close()
 	unreadCtx, abandonCalls := context.WithCancel(ctx)
-	for range gateway.SendBudgetBytes / pageBytes {
+	for range 2 * gateway.MaxShareBytes / pageBytes {
 		stream := require.Value(connection.NewStream(unreadCtx, &grpc.StreamDesc{}, umbrav1.TaskService_ListTasks_FullMethodName, token))
 		requireCode(t, codes.OK, stream.SendMsg(request))
 		require.Value(stream.Header())

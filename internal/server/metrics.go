@@ -84,7 +84,9 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	gauges.write("umbra_server_directory_revision", "Revision of the server's copy of the directory.", float64(current.Revision))
 	gauges.write("umbra_server_certificate_expiry_timestamp_seconds", "Expiry of the server's certificate.", float64(c.credentials.Certificate().NotAfter.Unix()))
 	gauges.write("umbra_api_calls_in_flight", "Unary calls and submission batches in progress.", float64(c.callsInFlight.Load()))
-	gauges.write("umbra_api_peak_submissions_in_progress", "Most submissions of tenants that the server has worked on at once since its start.", float64(c.gate.getPeakCount()))
+	submissions := c.admission.submissions.ReadUsage()
+	gauges.write("umbra_api_submission_capacity", "Submissions that the server may work on at once. It falls while the server lacks CPU time.", float64(submissions.Capacity))
+	gauges.write("umbra_api_peak_submissions_in_progress", "Most submissions that the server has worked on at once since its start.", float64(submissions.PeakHeld))
 	if usage, err := c.config.FS.GetDiskUsage(c.config.DataDirectory); err == nil {
 		gauges.write("umbra_server_disk_available_bytes", "Free space on the file system of the data directory.", float64(usage.AvailBytes))
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/cluster/enroll/enrollpb"
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
 	"github.com/kobalt-orbital/umbra/internal/consensus"
+	"github.com/kobalt-orbital/umbra/internal/server/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
@@ -104,9 +105,8 @@ type Server struct {
 	renewals    renewalLog
 	isProbing   [directory.MaxShards]atomic.Bool
 
-	gate          submissionGate
+	admission     *callAdmission
 	callsInFlight atomic.Int64
-	tenantLimiter tenantLimiter
 	isDraining    atomic.Bool
 	// lifetime ends the background loops, for which Close waits.
 	lifetime    context.Context
@@ -139,6 +139,7 @@ func Start(config Config) (*Server, error) {
 	s.loops.Go(func() { s.gateway.Serve(s.listener) })
 	s.loops.Go(func() { s.platforms.assignPlatforms(s.lifetime) })
 	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
+	s.startLoop(admission.ThrottleInterval, s.admission.updateCapacity)
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)
@@ -173,7 +174,7 @@ func open(config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{config: config, dataLock: dataLock, ledgerClock: &ledgerClock{startedAt: time.Now()}, directoryCache: &directoryCache{
+	s := &Server{config: config, dataLock: dataLock, admission: newCallAdmission(), ledgerClock: &ledgerClock{startedAt: time.Now()}, directoryCache: &directoryCache{
 		name: identity.Name, credentials: credentials, credentialsDirectory: config.CredentialsDirectory, dial: config.Dial,
 		logger: cmp.Or(config.Logger, slog.Default()).With("server", identity.Name),
 	}}
@@ -243,7 +244,7 @@ func (s *Server) registerServices() {
 }
 
 func (s *Server) newTaskService() *taskService {
-	return &taskService{dataRelay: s.data, ledgerClock: s.ledgerClock, router: s.router, gate: &s.gate, callsInFlight: &s.callsInFlight, isDraining: &s.isDraining}
+	return &taskService{dataRelay: s.data, ledgerClock: s.ledgerClock, router: s.router, submissionPool: s.admission.submissions, callsInFlight: &s.callsInFlight, isDraining: &s.isDraining}
 }
 
 // publicServices leaves the services among nodes out of reflection's list.

@@ -20,10 +20,10 @@ import (
 
 const (
 	maxBatchRequests = 4096
-	// One stream's pipeline holds at most so many batches and requests, answered
-	// or not. Beyond either, flow control holds the client back.
-	maxPipelinedBatches  = 1024
-	maxPipelinedRequests = maxBatchRequests
+	// maxPendingResponses bounds a stream's queue, in which an empty batch would otherwise cost nothing.
+	maxPendingResponses = 1024
+	// streamWindow bounds the requests that a stream has read and not answered. It is flow control: a client that does not read stops only itself.
+	streamWindow = maxBatchRequests
 )
 
 func ignoreFinished([]*submission.Entry) {}
@@ -42,7 +42,9 @@ func (s *taskService) SubmitTaskBatch(ctx context.Context, batch *umbrav1.Submit
 	if err := checkBatchSize(batch); err != nil {
 		return nil, err
 	}
-	defer s.gate.recordBatchSize(getCaller(ctx), len(batch.Requests))()
+	account, unchargedCount := getCaller(ctx).getAccount(), int64(max(1, len(batch.Requests))-assumedBatchRequests)
+	s.submissionPool.Adjust(account, unchargedCount)
+	defer s.submissionPool.Release(account, unchargedCount)
 	submissions := s.decideRequests(ctx, batch.Requests, ignoreFinished)
 	if len(submissions) > 0 && submissions[0].Err == nil {
 		s.setRoutingHint(ctx, &submissions[0])
@@ -60,8 +62,8 @@ func checkBatchSize(batch *umbrav1.SubmitTasksRequest) error {
 func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.SubmitTasksRequest, umbrav1.SubmitTasksResponse]) error {
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
-	pending := make(chan chan *umbrav1.SubmitTasksResponse, maxPipelinedBatches)
-	window := semaphore.NewWeighted(maxPipelinedRequests)
+	pending := make(chan chan *umbrav1.SubmitTasksResponse, maxPendingResponses)
+	window := semaphore.NewWeighted(streamWindow)
 	var receiveErr error
 	// Only the handler's return interrupts Recv, so the handler is the one that sends.
 	go func() {
@@ -90,6 +92,7 @@ func (s *taskService) SubmitTasks(stream grpc.BidiStreamingServer[umbrav1.Submit
 func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskService_SubmitTasksServer, window *semaphore.Weighted, pending chan<- chan *umbrav1.SubmitTasksResponse) error {
 	var batches sync.WaitGroup
 	defer batches.Wait()
+	account := getCaller(ctx).getAccount()
 	queueAnswer := func() chan<- *umbrav1.SubmitTasksResponse {
 		answer := make(chan *umbrav1.SubmitTasksResponse, 1)
 		pending <- answer
@@ -106,8 +109,10 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 		if err := window.Acquire(ctx, int64(len(batch.Requests))); err != nil {
 			return status.FromContextError(err).Err()
 		}
-		if err := s.gate.acquire(ctx, getCaller(ctx), len(batch.Requests), 0); err != nil {
-			return err
+		if len(batch.Requests) > 0 {
+			if err := s.submissionPool.Acquire(ctx, account, int64(len(batch.Requests)), 0); err != nil {
+				return convertAdmissionError(err)
+			}
 		}
 		firstIndex := requestCount
 		requestCount += uint64(len(batch.Requests))
@@ -121,12 +126,12 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 			defer batches.Done()
 			defer s.callsInFlight.Add(-1)
 			if answer != nil {
-				defer s.gate.release(getCaller(ctx), len(batch.Requests))
+				defer s.submissionPool.Release(account, int64(len(batch.Requests)))
 				answer <- s.newOrderedResponse(s.decideRequests(ctx, batch.Requests, ignoreFinished))
 				return
 			}
 			s.decideRequests(ctx, batch.Requests, func(finished []*submission.Entry) {
-				s.gate.release(getCaller(ctx), len(finished))
+				s.submissionPool.Release(account, int64(len(finished)))
 				response := s.newUnorderedResponse(finished, firstIndex)
 				queueAnswer() <- response
 			})

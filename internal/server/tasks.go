@@ -10,6 +10,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
 	"github.com/kobalt-orbital/umbra/internal/server/submission"
@@ -22,10 +23,10 @@ type taskService struct {
 	umbrav1.UnimplementedTaskServiceServer
 	*dataRelay
 	*ledgerClock
-	gate          *submissionGate
-	callsInFlight *atomic.Int64
-	isDraining    *atomic.Bool
-	router        *router.Router
+	submissionPool *admission.Pool[string]
+	callsInFlight  *atomic.Int64
+	isDraining     *atomic.Bool
+	router         *router.Router
 }
 
 // PlanTask asks an eligible shard with a low deferral rate, since a plan has no request ID and so no home.

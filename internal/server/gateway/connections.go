@@ -39,7 +39,7 @@ type trackedConn struct {
 	// connectionTable.mutex guards account and element, which is nil outside the table.
 	account string
 	element *list.Element
-	// sendBudget.mutex guards responses, which holds *responseCharge.
+	// unreadResponses.mutex guards responses, which holds *responseCharge.
 	responses list.List
 }
 

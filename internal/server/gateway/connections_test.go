@@ -35,14 +35,14 @@ func TestFloodDisplacesOnlyConnectionsOfItsOwnAccount(t *testing.T) {
 }
 
 func TestStalledResponseLosesItsConnectionWhenItsAccountNeedsMemory(t *testing.T) {
-	g := &Gateway{}
+	g := &Gateway{memory: newMemoryPool()}
 	newMeter := func() *CallMeter {
 		local, remote := net.Pipe()
 		t.Cleanup(func() { remote.Close() })
 		return &CallMeter{connection: &trackedConn{orderedConn: orderedConn{Conn: local}, gateway: g}, account: "tenant"}
 	}
 	stalled, reading := newMeter(), newMeter()
-	charge, err := stalled.chargeResponse(sizedMessage(SendBudgetBytes/2), 1)
+	charge, err := stalled.chargeResponse(sizedMessage(2*MaxShareBytes/2), 1)
 	if err != nil {
 		t.Fatal(err)
 	}

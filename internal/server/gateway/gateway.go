@@ -31,6 +31,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"github.com/kobalt-orbital/umbra/internal/cluster/pki"
+	"github.com/kobalt-orbital/umbra/internal/server/admission"
 )
 
 const (
@@ -74,12 +75,13 @@ type Gateway struct {
 	clientQueue, nodeQueue, httpQueue *connectionQueue
 	callPacer, handshakePacer         pacer
 	connections                       connectionTable
-	responses                         sendBudget
+	memory                            *admission.Pool[memoryAccount]
+	responses                         unreadResponses
 }
 
 // New returns a gateway without services.
 func New(config Config) *Gateway {
-	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux()}
+	g := &Gateway{config: config, connectServer: connect.NewServer(), mux: http.NewServeMux(), memory: newMemoryPool()}
 	g.callPacer, g.handshakePacer = newPacer(callsPerRound), newPacer(handshakesPerRound)
 	defaultKeepalive := keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 10 * time.Second}
 	g.clientServer = g.newGRPCServer(MaxRequestBytes, boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, defaultKeepalive, grpc.InTapHandle(g.admitCall))

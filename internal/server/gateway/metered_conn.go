@@ -64,8 +64,8 @@ func (c *meteredConn) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// beginFrame reads header as RFC 9113, section 4.1, defines it. At twice the budget
-// it fails, which closes the connection: the handlers of those calls are not receiving.
+// beginFrame reads header as RFC 9113, section 4.1, defines it. At MaxShareBytes beyond
+// a share it fails, which closes the connection: the handlers of those calls are not receiving.
 func (c *meteredConn) beginFrame(header []byte) error {
 	payloadBytes := int(binary.BigEndian.Uint32(header) >> 8)
 	c.remainingBytes, c.streamID = frameHeaderBytes+payloadBytes, binary.BigEndian.Uint32(header[5:])&^(1<<31)
@@ -73,7 +73,7 @@ func (c *meteredConn) beginFrame(header []byte) error {
 	if !isOpen || http2.FrameType(header[3]) != http2.FrameData {
 		return nil
 	}
-	if call.addBytes(int64(payloadBytes)) > 2*ReceiveBudgetBytes {
+	if call.addBytes(int64(payloadBytes)) > MaxShareBytes {
 		return errOverBudget
 	}
 	if http2.Flags(header[4]).Has(http2.FlagDataEndStream) {

@@ -12,7 +12,7 @@ import (
 // BenchmarkEncodeResponse compares the encoding of a small response with and without its charge.
 func BenchmarkEncodeResponse(b *testing.B) {
 	response := &umbrav1.SubmitTaskResponse{Task: &umbrav1.Task{Tenant: "tenant", RequestId: "request", Cell: "p0-c0", Decision: &umbrav1.Decision{Version: 1}}}
-	codec, meter := boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, &CallMeter{connection: &trackedConn{gateway: &Gateway{}}}
+	codec, meter := boundedGRPCCodec{encoding.GetCodecV2(proto.Name)}, &CallMeter{connection: &trackedConn{gateway: &Gateway{memory: newMemoryPool()}}}
 	b.Run("plain", func(b *testing.B) {
 		for b.Loop() {
 			encoded, _ := codec.CodecV2.Marshal(response)

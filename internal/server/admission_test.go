@@ -22,17 +22,17 @@ import (
 func TestTenantAtItsCallLimitLeavesOtherTenantsServed(t *testing.T) {
 	t.Parallel()
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
-	limiter := &c.nodes["s0"].server.tenantLimiter
 	flooding, other := c.newCaller("tenant"), c.tenant
-	for range maxTenantCalls {
-		require.Value(limiter.beginCall(ctx, "holder"))
+	streamCtx, endStreams := context.WithCancel(ctx)
+	for range gateway.MaxShareBytes / gateway.CallOverheadBytes {
+		require.Value(umbrav1.NewTaskServiceClient(flooding.connection).SubmitTasks(streamCtx, client.NewTokenOption(flooding.token)))
 	}
 	for _, method := range []string{umbrav1.TaskService_ListTasks_FullMethodName, umbrav1.TaskService_WatchTasks_FullMethodName} {
-		requireCode(t, codes.ResourceExhausted, flooding.callGRPC(ctx, method).Err())
+		require.WaitUntil(t, method+" is refused", func() bool { return flooding.callGRPC(ctx, method).Code() == codes.ResourceExhausted })
 	}
 	require.Value(other.Submit(ctx, "served", newTestSpec(10)))
-	limiter.endCall("holder", nil)
-	requireCode(t, codes.OK, flooding.callGRPC(ctx, umbrav1.TaskService_ListTasks_FullMethodName).Err())
+	endStreams()
+	require.WaitUntil(t, "the tenant is served again", func() bool { return flooding.callGRPC(ctx, umbrav1.TaskService_ListTasks_FullMethodName).Err() == nil })
 }
 
 // addPadding appends an unknown field of byteCount bytes to message.
@@ -52,13 +52,13 @@ func TestTenantAtItsReceiveBudgetLeavesOtherTenantsServed(t *testing.T) {
 	}
 	streamCtx, endStreams := context.WithCancel(ctx)
 	submissions := require.Value(tasks.SubmitTasks(streamCtx, token))
-	for index := range gateway.ReceiveBudgetBytes/requestBytes + 1 {
+	for index := range gateway.MaxShareBytes/requestBytes + 1 {
 		batch := &umbrav1.SubmitTasksRequest{Requests: []*umbrav1.SubmitTaskRequest{{RequestId: strconv.Itoa(index), Spec: newTestSpec(10)}}}
 		requireCode(t, codes.OK, submissions.Send(addPadding(batch, requestBytes)))
 		require.Value(submissions.Recv())
 	}
 	// The stream has freed each message in turn, but a watch holds its request.
-	for range gateway.ReceiveBudgetBytes / requestBytes {
+	for range gateway.MaxShareBytes / requestBytes {
 		require.Value(require.Value(tasks.WatchTasks(streamCtx, addPadding(&umbrav1.WatchTasksRequest{}, requestBytes), token)).Recv())
 	}
 
@@ -92,19 +92,25 @@ func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 	setLimitAndWait(0, codes.OK)
 }
 
-func TestScanWaitsOnlyForScansOfItsOwnTenant(t *testing.T) {
-	var limiter tenantLimiter
-	beginScan := func(ctx context.Context, tenant string) (admittedCall, error) {
-		return limiter.admitCall(ctx, &caller{role: roleTenant, method: umbrav1.TaskService_ListTasks_FullMethodName, claims: &auth.Claims{Tenant: tenant}})
+func TestCallWaitsOnlyForCallsOfItsOwnAccountAndKind(t *testing.T) {
+	for method, maxCallCount := range map[string]int{
+		umbrav1.TaskService_ListTasks_FullMethodName: 4, umbrav1.TaskService_PlanTask_FullMethodName: 16, umbrav1.TaskService_SubmitTask_FullMethodName: maxSubmissions / 2,
+	} {
+		calls := newCallAdmission()
+		cancelled, cancel := context.WithCancel(t.Context())
+		cancel()
+		admit := func(role roleSet, tenant, method string) (admittedCall, error) {
+			return calls.admitCall(cancelled, &caller{role: role, method: method, claims: &auth.Claims{Tenant: tenant}})
+		}
+		var last admittedCall
+		for range maxCallCount {
+			last = require.Value(admit(roleTenant, "busy", method))
+		}
+		requireCode(t, codes.Canceled, getError(admit(roleTenant, "busy", method)))
+		require.Value(admit(roleTenant, "busy", umbrav1.OutputService_ReadLogs_FullMethodName))
+		require.Value(admit(roleTenant, "other", method)).end()
+		require.Value(admit(roleOperator, "", method)).end()
+		last.end()
+		require.Value(admit(roleTenant, "busy", method))
 	}
-	var scan admittedCall
-	for range maxTenantScans {
-		scan = require.Value(beginScan(t.Context(), "busy"))
-	}
-	cancelled, cancel := context.WithCancel(t.Context())
-	cancel()
-	requireCode(t, codes.Canceled, getError(beginScan(cancelled, "busy")))
-	require.Value(beginScan(t.Context(), "other"))
-	scan.end()
-	require.Value(beginScan(t.Context(), "busy"))
 }

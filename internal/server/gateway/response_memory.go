@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// SendBudgetBytes is the memory for the responses that clients have not read. An account may
-	// hold as much as remains free, so at most half, and always minSendShareBytes or one response.
-	SendBudgetBytes   = 256 << 20
-	minSendShareBytes = 8 << 20
 	// responseOverheadBytes covers a response's stream and its smallest buffer.
 	responseOverheadBytes = 4 << 10
 	// connectExpansion covers the decoded message and the growing buffer of a Connect response.
@@ -27,27 +23,21 @@ const (
 var errUnreadResponses = status.Error(codes.ResourceExhausted,
 	"the caller has too many unread responses on this server; the call may have taken effect, and is safe to retry")
 
-// sendBudget bounds the responses from their encoding until their connection has taken them. The zero value is valid.
-type sendBudget struct {
-	mutex     sync.Mutex
-	heldBytes int64
-	byAccount map[string]*sendShare
+// unreadResponses lists the responses from their encoding until their connection has taken them. The zero value is valid.
+type unreadResponses struct {
+	mutex sync.Mutex
+	// byAccount holds nonempty lists of *responseCharge, oldest first.
+	byAccount map[string]*list.List
 }
 
-type sendShare struct {
-	heldBytes int64
-	// charges holds *responseCharge, oldest first.
-	charges list.List
-}
-
-// responseCharge is the part of a sendBudget that one response holds.
+// responseCharge is the memory that one response holds.
 type responseCharge struct {
 	connection *trackedConn
 	account    string
 	byteCount  int64
 	chargedAt  time.Time
 	// The elements are nil after the release.
-	shareElement, connectionElement *list.Element
+	accountElement, connectionElement *list.Element
 }
 
 // chargeResponse reserves expansion times the size of message, or fails with errUnreadResponses.
@@ -75,30 +65,41 @@ func measureMessage(message any) int {
 	return proto.Size(message.(proto.Message))
 }
 
-// add records charge if its account has room. Otherwise it returns a connection of the account that has stalled, or nil.
-func (b *sendBudget) add(charge *responseCharge) (isCharged bool, stalled *trackedConn) {
+// add records charge if its account is below its share. Otherwise it returns a connection of the account that has stalled, or nil.
+func (b *unreadResponses) add(charge *responseCharge) (isCharged bool, stalled *trackedConn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if charge.connection.isClosed.Load() {
 		return false, nil
 	}
-	share := b.byAccount[charge.account]
-	if share == nil {
-		if b.byAccount == nil {
-			b.byAccount = map[string]*sendShare{}
-		}
-		share = &sendShare{}
-		b.byAccount[charge.account] = share
-	} else if share.heldBytes+charge.byteCount > max(minSendShareBytes, SendBudgetBytes-b.heldBytes) {
-		if oldest := share.charges.Front().Value.(*responseCharge); charge.chargedAt.Sub(oldest.chargedAt) >= stalledResponseAge {
+	charges := b.byAccount[charge.account]
+	if !charge.connection.gateway.memory.TryAcquire(memoryAccount{charge.account, true}, charge.byteCount) {
+		if oldest := charges.Front().Value.(*responseCharge); charge.chargedAt.Sub(oldest.chargedAt) >= stalledResponseAge {
 			stalled = oldest.connection
 		}
 		return false, stalled
 	}
-	share.heldBytes += charge.byteCount
-	b.heldBytes += charge.byteCount
-	charge.shareElement, charge.connectionElement = share.charges.PushBack(charge), charge.connection.responses.PushBack(charge)
+	if charges == nil {
+		if b.byAccount == nil {
+			b.byAccount = map[string]*list.List{}
+		}
+		charges = list.New()
+		b.byAccount[charge.account] = charges
+	}
+	charge.accountElement = charges.PushBack(charge)
+	charge.connectionElement = charge.connection.responses.PushBack(charge)
 	return true, nil
+}
+
+func (b *unreadResponses) remove(charge *responseCharge) {
+	charges := b.byAccount[charge.account]
+	charges.Remove(charge.accountElement)
+	charge.connection.responses.Remove(charge.connectionElement)
+	charge.accountElement, charge.connectionElement = nil, nil
+	charge.connection.gateway.memory.Release(memoryAccount{charge.account, true}, charge.byteCount)
+	if charges.Len() == 0 {
+		delete(b.byAccount, charge.account)
+	}
 }
 
 // release may be called more than once.
@@ -106,29 +107,17 @@ func (c *responseCharge) release() {
 	budget := &c.connection.gateway.responses
 	budget.mutex.Lock()
 	defer budget.mutex.Unlock()
-	if c.shareElement != nil {
+	if c.accountElement != nil {
 		budget.remove(c)
 	}
 }
 
 // releaseConnection frees the responses of a closed connection, whose buffers grpc-go may leave to the garbage collector.
-func (b *sendBudget) releaseConnection(connection *trackedConn) {
+func (b *unreadResponses) releaseConnection(connection *trackedConn) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for connection.responses.Len() > 0 {
 		b.remove(connection.responses.Front().Value.(*responseCharge))
-	}
-}
-
-func (b *sendBudget) remove(charge *responseCharge) {
-	share := b.byAccount[charge.account]
-	share.charges.Remove(charge.shareElement)
-	charge.connection.responses.Remove(charge.connectionElement)
-	charge.shareElement, charge.connectionElement = nil, nil
-	share.heldBytes -= charge.byteCount
-	b.heldBytes -= charge.byteCount
-	if share.charges.Len() == 0 {
-		delete(b.byAccount, charge.account)
 	}
 }
 

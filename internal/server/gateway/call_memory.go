@@ -11,20 +11,35 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/kobalt-orbital/umbra/internal/base/workers"
+	"github.com/kobalt-orbital/umbra/internal/server/admission"
 )
 
-// ReceiveBudgetBytes is what the calls that share a ReceiveBudget may hold together.
-const ReceiveBudgetBytes = 8 * MaxRequestBytes
+// One pool bounds the memory of the API's clients. Each of them has one account
+// for its calls in progress, with their requests, and one for its unread responses.
+const (
+	memoryCapacityBytes = 512 << 20
+	minShareBytes       = 8 << 20
+	// MaxShareBytes is the most that one account of the pool may hold.
+	MaxShareBytes = 8 * MaxRequestBytes
+	// CallOverheadBytes covers a call's goroutine and stream.
+	CallOverheadBytes = 16 << 10
+)
 
 var errOverBudget = status.Errorf(codes.ResourceExhausted,
-	"the caller's requests in progress on this server exceed %d MiB; the call is safe to retry", ReceiveBudgetBytes>>20)
+	"the caller's calls in progress exceed its share of this server's memory, which is at most %d MiB; the call is safe to retry", MaxShareBytes>>20)
 
-// ReceiveBudget bounds the request bytes of a set of calls, from their arrival
-// until the call ends or asks for its next message. A call whose bytes exceed the
-// budget fails, which lets the others complete. The zero value is valid.
-type ReceiveBudget struct{ heldBytes atomic.Int64 }
+// memoryAccount keeps responses apart, so that a flood of waiting calls does not cost the admitted ones their answers.
+type memoryAccount struct {
+	name           string
+	isForResponses bool
+}
 
-// CallMeter counts the request bytes that one call holds. A nil meter counts nothing.
+func newMemoryPool() *admission.Pool[memoryAccount] {
+	return admission.NewPool[memoryAccount](admission.Limits{Capacity: memoryCapacityBytes, MinShare: minShareBytes, MaxShare: MaxShareBytes})
+}
+
+// CallMeter counts the request bytes that one call holds, from their arrival until the call ends or asks
+// for its next message. A call that exceeds its account's share fails, which lets the others complete. A nil meter counts nothing.
 type CallMeter struct {
 	connection *trackedConn
 	// account is set before the handler runs.
@@ -34,7 +49,7 @@ type CallMeter struct {
 
 	mutex      sync.Mutex
 	heldBytes  int64
-	budget     *ReceiveBudget
+	isCharged  bool
 	isExceeded bool
 	// interrupt, if set, ends the wait for a message.
 	interrupt func()
@@ -47,55 +62,56 @@ func getCallMeter(ctx context.Context) *CallMeter {
 	return m
 }
 
-// ChargeCall counts the call of ctx against b, until EndCall is called on the result.
-func (b *ReceiveBudget) ChargeCall(ctx context.Context) *CallMeter {
+// ChargeCall counts the call of ctx against its account until EndCall is called on the result, or refuses it.
+func ChargeCall(ctx context.Context) (*CallMeter, error) {
 	m := getCallMeter(ctx)
-	if m != nil {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		m.budget = b
-		m.chargeBudget(m.heldBytes)
+	if m == nil {
+		return nil, nil
 	}
-	return m
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isCharged = m.connection.gateway.memory.TryAcquire(memoryAccount{name: m.account}, CallOverheadBytes+m.heldBytes)
+	if !m.isCharged {
+		return nil, errOverBudget
+	}
+	return m, nil
 }
 
-// EndCall frees the call's share of its budget.
+// EndCall frees what the call holds.
 func (m *CallMeter) EndCall() {
 	if m != nil {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
-		m.chargeBudget(-m.heldBytes)
-		m.budget = nil
+		m.connection.gateway.memory.Release(memoryAccount{name: m.account}, CallOverheadBytes+m.heldBytes)
+		m.isCharged = false
 	}
 }
 
-// addBytes counts bytes that have arrived or, with a negative byteCount, been freed. It returns the budget's total.
-func (m *CallMeter) addBytes(byteCount int64) (totalBytes int64) {
+// addBytes counts bytes that have arrived or, with a negative byteCount, been freed. It returns the account's excess over its share.
+func (m *CallMeter) addBytes(byteCount int64) (excessBytes int64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	byteCount = max(byteCount, -m.heldBytes)
 	m.heldBytes += byteCount
-	return m.chargeBudget(byteCount)
-}
-
-// chargeBudget requires the mutex.
-func (m *CallMeter) chargeBudget(byteCount int64) (totalBytes int64) {
-	if m.budget != nil {
-		totalBytes = m.budget.heldBytes.Add(byteCount)
+	if !m.isCharged || byteCount == 0 {
+		return 0
 	}
-	if totalBytes > ReceiveBudgetBytes && byteCount > 0 && !m.isExceeded {
-		if m.isExceeded = true; m.interrupt != nil {
+	excessBytes = m.connection.gateway.memory.Adjust(memoryAccount{name: m.account}, byteCount)
+	if excessBytes > 0 && byteCount > 0 && !m.isExceeded {
+		m.isExceeded = true
+		if m.interrupt != nil {
 			m.interrupt()
 		}
 	}
-	return totalBytes
+	return excessBytes
 }
 
 // checkBudget fails if the call has exceeded its budget. Otherwise interrupt, which may be nil, runs when it does.
 func (m *CallMeter) checkBudget(interrupt func()) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.interrupt = interrupt; m.isExceeded {
+	m.interrupt = interrupt
+	if m.isExceeded {
 		return errOverBudget
 	}
 	return nil
