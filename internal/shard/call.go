@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"hash/crc32"
 	"slices"
 
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
@@ -24,6 +25,10 @@ type call struct {
 	arrivalTime int64
 	// done is nil once it has run.
 	done func([]*ledgerpb.Result, error)
+	// bucket is a hash of the first command's tenant. Unlike queueKey it is the same in every process, as a replay needs.
+	bucket uint32
+	// isSparse is set if the call went ahead of the tenants' backlog.
+	isSparse bool
 	// session is set if the commands are its registrations.
 	session *Session
 }
@@ -51,6 +56,9 @@ func newCall(commands []*ledgerpb.Command, lookup *store.Lookup, done func([]*le
 	c.dependencyIndexes = indexDependencies(commands)
 	for index, command := range commands {
 		class, tenant := classifyCommand(command)
+		if index == 0 {
+			c.bucket = crc32.ChecksumIEEE([]byte(tenant)) % sparseBucketCount
+		}
 		key := getRequestKey(command)
 		c.commands[index] = queuedCommand{
 			command: command, call: c, class: class, index: int32(index), taskID: getInstance(command.GetReport()).GetTaskId(),

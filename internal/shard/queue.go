@@ -69,6 +69,14 @@ const (
 	maxOrderedWait     = 30
 )
 
+// A call of up to maxSparseCommands goes ahead of a backlog of minSparseBacklog commands if its tenant has nothing queued.
+// Tenants share sparseBucketCount counters, so a collision only costs that precedence.
+const (
+	maxSparseCommands = 16
+	minSparseBacklog  = 32
+	sparseBucketCount = 1 << 10
+)
+
 // commandQueue is a bounded queue. It serves commands in order of arrival until it
 // is congested, and then its tenants in rotation until it is empty. Rotation after
 // every short stall would leave the whole backlog to the busiest tenants, for several times as long.
@@ -79,7 +87,10 @@ const (
 type commandQueue struct {
 	capacity int
 	length   int
-	// arrivals holds the commands while the queue does not rotate.
+	// sparse holds the commands that go first, and bucketLengths counts all queued commands by call.bucket.
+	sparse        fifo[*queuedCommand]
+	bucketLengths [sparseBucketCount]int32
+	// arrivals holds the other commands while the queue does not rotate.
 	arrivals fifo[*queuedCommand]
 	// byTenant is indexed by queuedCommand.queueKey, and rotation holds the first command of each tenant.
 	byTenant hashindex.Table[tenantQueue]
@@ -94,19 +105,27 @@ type tenantQueue struct {
 
 // push returns false if the tenant's share is full.
 func (q *commandQueue) push(command *queuedCommand) bool {
+	call, bucketLength := command.call, &q.bucketLengths[command.call.bucket]
+	if command.index == 0 {
+		call.isSparse = command.class == classTenant && *bucketLength == 0 && len(call.commands) <= maxSparseCommands && q.length >= minSparseBacklog
+	}
 	if q.arrivals.count() == maxOrderedCommands {
 		q.beginRotation()
 	}
-	if q.rotation.count() > 0 {
-		return q.pushForTenant(command)
+	switch {
+	case call.isSparse && command.class == classTenant:
+		q.sparse.push(command)
+	case q.rotation.count() == 0:
+		q.arrivals.push(command)
+	case !q.pushForTenant(command):
+		return false
 	}
-	q.arrivals.push(command)
 	q.length++
+	*bucketLength++
 	return true
 }
 
 func (q *commandQueue) beginRotation() {
-	q.length = 0
 	for q.arrivals.count() > 0 {
 		q.pushForTenant(q.arrivals.pop())
 	}
@@ -123,14 +142,13 @@ func (q *commandQueue) pushForTenant(command *queuedCommand) bool {
 	default:
 		return false
 	}
-	q.length++
 	return true
 }
 
-// computeWaitTime returns how long the command that pop would return has waited, or 0 if there is none.
+// computeWaitTime returns how long the next command of the backlog has waited, or 0 if there is none.
 func (q *commandQueue) computeWaitTime(now int64) int64 {
 	switch {
-	case q.length == 0:
+	case q.length == q.sparse.count():
 		return 0
 	case q.arrivals.count() > 0:
 		return now - q.arrivals.list()[0].call.arrivalTime
@@ -157,11 +175,21 @@ func (q *commandQueue) popChunk(chunk []*queuedCommand, now int64) []*queuedComm
 }
 
 // pop requires a nonempty queue.
-func (q *commandQueue) pop() *queuedCommand {
-	q.length--
-	if q.arrivals.count() > 0 {
-		return q.arrivals.pop()
+func (q *commandQueue) pop() (command *queuedCommand) {
+	switch {
+	case q.sparse.count() > 0:
+		command = q.sparse.pop()
+	case q.arrivals.count() > 0:
+		command = q.arrivals.pop()
+	default:
+		command = q.popInRotation()
 	}
+	q.length--
+	q.bucketLengths[command.call.bucket]--
+	return command
+}
+
+func (q *commandQueue) popInRotation() *queuedCommand {
 	command := q.rotation.pop()
 	if command.next == nil {
 		q.byTenant.Delete(command.queueKey, nil)

@@ -19,7 +19,8 @@ func TestQueueRotatesOnlyWhileCongested(t *testing.T) {
 	}{
 		{"long wait", "aaabbc", "abcaba", maxOrderedWait},
 		{"short wait", "aaabbc", "aaabbc", maxOrderedWait - 1},
-		{"long queue", flood + "b", "ab" + flood[1:], 0},
+		{"long queue", "b" + flood + "b", "bab" + flood[1:], 0},
+		{"tenants with nothing queued", flood[:minSparseBacklog] + "bbc", "bc" + flood[:minSparseBacklog] + "b", 0},
 	} {
 		for _, tenant := range test.arrivals {
 			queue.push(&newCall([]*ledgerpb.Command{makeSubmit(string(tenant), "x")}, nil, nil).commands[0])

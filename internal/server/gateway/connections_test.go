@@ -42,7 +42,7 @@ func TestStalledResponseLosesItsConnectionWhenItsAccountNeedsMemory(t *testing.T
 		return &CallMeter{connection: &trackedConn{orderedConn: orderedConn{Conn: local}, gateway: g}, account: "tenant"}
 	}
 	stalled, reading := newMeter(), newMeter()
-	charge, err := stalled.chargeResponse(sizedMessage(2*MaxShareBytes/2), 1)
+	charge, err := stalled.chargeResponse(sizedMessage(MaxShareBytes), 1)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -54,8 +54,8 @@ func TestStalledResponseLosesItsConnectionWhenItsAccountNeedsMemory(t *testing.T
 		t.Fatalf("error = %v beside a stalled response, expected none and a closed connection", err)
 	}
 	charge.release()
-	if expected := int64(responseOverheadBytes + 1); g.responses.heldBytes != expected {
-		t.Errorf("heldBytes = %d, expected %d", g.responses.heldBytes, expected)
+	if expected := int64(responseOverheadBytes + 1); g.memory.ReadUsage().Held != expected {
+		t.Errorf("heldBytes = %d, expected %d", g.memory.ReadUsage().Held, expected)
 	}
 }
 
