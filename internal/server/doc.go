@@ -27,5 +27,5 @@
 //   - Policy and quotas: policy.go, tenants.go and package quota.
 //   - Credentials: tokens.go, token_keys.go, enrollment.go and rotation.go.
 //   - Servers and shards: cluster.go, backup.go, control.go (calls among
-//     servers) and replicas.go (which makes Raft follow the directory).
+//     servers), replicas.go (which makes Raft follow the directory) and balancing.go.
 package server

@@ -93,6 +93,9 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	for shard := range current.ShardCount {
 		gauges.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_server_shard_available", "1 if the server's last read of the shard succeeded.", countTrue(c.submissions.IsAvailable(shard)))
 	}
+	for _, load := range c.loadMonitor.ListLoads() {
+		gauges.withLabel("shard", strconv.Itoa(int(load.Shard))).write("umbra_shard_saturation", "Share of the last seconds in which submissions waited for the shard or its leader.", load.Saturation)
+	}
 	for shard, group := range c.listLedGroups() {
 		shardGauges := gauges.withLabel("shard", strconv.Itoa(int(shard)))
 		for _, member := range group.Status().Members {

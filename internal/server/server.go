@@ -36,6 +36,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/consensus"
 	"github.com/kobalt-orbital/umbra/internal/server/admission"
 	"github.com/kobalt-orbital/umbra/internal/server/backup/backuppb"
+	"github.com/kobalt-orbital/umbra/internal/server/balance"
 	"github.com/kobalt-orbital/umbra/internal/server/gateway"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/router"
@@ -103,6 +104,7 @@ type Server struct {
 	platforms   *platformAssigner
 	data        *dataRelay
 	renewals    renewalLog
+	loadMonitor balance.Monitor
 	isProbing   [directory.MaxShards]atomic.Bool
 
 	admission     *callAdmission
@@ -140,6 +142,8 @@ func Start(config Config) (*Server, error) {
 	s.loops.Go(func() { s.platforms.assignPlatforms(s.lifetime) })
 	s.startLoop(reconcileInterval, newReconciler(s).reconcileReplicas)
 	s.startLoop(admission.ThrottleInterval, s.admission.updateCapacity)
+	s.startLoop(balance.SampleInterval, s.sampleLoad)
+	s.startLoop(balance.RoundInterval, (&loadBalancer{directoryCache: s.directoryCache, isLeader: s.leadsFirstShard}).balanceShards)
 	s.startLoop(probeInterval, s.probeShards)
 	s.startLoop(directoryRefreshInterval, s.refreshDirectory)
 	s.startLoop(directoryRefreshInterval, s.renewOwnCredentials)

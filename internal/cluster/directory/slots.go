@@ -68,10 +68,17 @@ func (d Directory) RebalanceSlots() {
 			surpluses[target]++
 		}
 	}
-	if !slices.Equal(slots, d.Slots) {
-		d.PreviousSlots, d.Slots = d.Slots, slots
-		d.SlotTableVersion++
+	d.BeginSlotMove(slots)
+}
+
+// BeginSlotMove makes slots the table of a directory that is being edited and has no move in progress. It reports whether that differs.
+func (d Directory) BeginSlotMove(slots []uint32) bool {
+	if slices.Equal(slots, d.Slots) {
+		return false
 	}
+	d.PreviousSlots, d.Slots = d.Slots, slots
+	d.SlotTableVersion++
+	return true
 }
 
 // RestoreSlots takes the slot table of a backup's directory, in a directory that

@@ -25,11 +25,12 @@ type Limits struct {
 // that flood get 1/(n+1) of the capacity each, and one that holds nothing is always
 // admitted. An account may exceed its share by its last amount.
 type Pool[Account comparable] struct {
-	mutex     sync.Mutex
-	limits    Limits
-	held      int64
-	peakHeld  int64
-	byAccount map[Account]*holding
+	mutex       sync.Mutex
+	limits      Limits
+	held        int64
+	peakHeld    int64
+	waiterCount int64
+	byAccount   map[Account]*holding
 }
 
 // holding is the part of a Pool that one account has.
@@ -66,9 +67,11 @@ func (p *Pool[Account]) Acquire(ctx context.Context, account Account, amount int
 	}
 	queued := &waiter{amount, make(chan struct{})}
 	element := own.waiters.PushBack(queued)
+	p.waiterCount++
 	p.mutex.Unlock()
 	err := queued.wait(ctx, timeout)
 	p.mutex.Lock()
+	p.waiterCount--
 	select {
 	case <-queued.admitted:
 		return nil
@@ -121,13 +124,13 @@ func (p *Pool[Account]) SetCapacity(capacity int64) {
 }
 
 // Usage is the state of a Pool.
-type Usage struct{ Capacity, Held, PeakHeld int64 }
+type Usage struct{ Capacity, Held, PeakHeld, WaiterCount int64 }
 
 // ReadUsage returns the present state, and the most that was ever held.
 func (p *Pool[Account]) ReadUsage() Usage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return Usage{p.limits.Capacity, p.held, p.peakHeld}
+	return Usage{p.limits.Capacity, p.held, p.peakHeld, p.waiterCount}
 }
 
 func (p *Pool[Account]) getHolding(account Account) *holding {

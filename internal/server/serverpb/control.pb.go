@@ -80,8 +80,10 @@ type GetStatusResponse struct {
 	Renewals []*Renewal `protobuf:"bytes,3,rep,name=renewals,proto3" json:"renewals,omitempty"`
 	// The newest version of the directory that the server's release knows. Release 0.1.0 leaves it 0.
 	MaxFormatVersion uint32 `protobuf:"varint,10,opt,name=max_format_version,json=maxFormatVersion,proto3" json:"max_format_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The shards that this server leads. Release 0.1.0 leaves it empty.
+	Loads         []*ShardLoad `protobuf:"bytes,11,rep,name=loads,proto3" json:"loads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -142,6 +144,75 @@ func (x *GetStatusResponse) GetMaxFormatVersion() uint32 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetLoads() []*ShardLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+// ShardLoad holds averages over the last few seconds.
+type ShardLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The share of the time in which submissions waited for the shard or for its leader's server.
+	Saturation        float64 `protobuf:"fixed64,2,opt,name=saturation,proto3" json:"saturation,omitempty"`
+	CommandsPerSecond float64 `protobuf:"fixed64,3,opt,name=commands_per_second,json=commandsPerSecond,proto3" json:"commands_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ShardLoad) Reset() {
+	*x = ShardLoad{}
+	mi := &file_server_serverpb_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardLoad) ProtoMessage() {}
+
+func (x *ShardLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_server_serverpb_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
+func (*ShardLoad) Descriptor() ([]byte, []int) {
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ShardLoad) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSaturation() float64 {
+	if x != nil {
+		return x.Saturation
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetCommandsPerSecond() float64 {
+	if x != nil {
+		return x.CommandsPerSecond
+	}
+	return 0
+}
+
 type Renewal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "role/name"
@@ -156,7 +227,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_server_serverpb_control_proto_msgTypes[2]
+	mi := &file_server_serverpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +239,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[2]
+	mi := &file_server_serverpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +252,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{2}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Renewal) GetNode() string {
@@ -216,7 +287,7 @@ type DirectoryOffer struct {
 
 func (x *DirectoryOffer) Reset() {
 	*x = DirectoryOffer{}
-	mi := &file_server_serverpb_control_proto_msgTypes[3]
+	mi := &file_server_serverpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +299,7 @@ func (x *DirectoryOffer) String() string {
 func (*DirectoryOffer) ProtoMessage() {}
 
 func (x *DirectoryOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[3]
+	mi := &file_server_serverpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +312,7 @@ func (x *DirectoryOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryOffer.ProtoReflect.Descriptor instead.
 func (*DirectoryOffer) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{3}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DirectoryOffer) GetRevision() uint64 {
@@ -268,7 +339,7 @@ type StageShardRequest struct {
 
 func (x *StageShardRequest) Reset() {
 	*x = StageShardRequest{}
-	mi := &file_server_serverpb_control_proto_msgTypes[4]
+	mi := &file_server_serverpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -280,7 +351,7 @@ func (x *StageShardRequest) String() string {
 func (*StageShardRequest) ProtoMessage() {}
 
 func (x *StageShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[4]
+	mi := &file_server_serverpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -293,7 +364,7 @@ func (x *StageShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageShardRequest.ProtoReflect.Descriptor instead.
 func (*StageShardRequest) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{4}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StageShardRequest) GetShard() uint32 {
@@ -318,7 +389,7 @@ type StageShardResponse struct {
 
 func (x *StageShardResponse) Reset() {
 	*x = StageShardResponse{}
-	mi := &file_server_serverpb_control_proto_msgTypes[5]
+	mi := &file_server_serverpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +401,7 @@ func (x *StageShardResponse) String() string {
 func (*StageShardResponse) ProtoMessage() {}
 
 func (x *StageShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[5]
+	mi := &file_server_serverpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +414,7 @@ func (x *StageShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageShardResponse.ProtoReflect.Descriptor instead.
 func (*StageShardResponse) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{5}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 type CheckRestartResponse struct {
@@ -355,7 +426,7 @@ type CheckRestartResponse struct {
 
 func (x *CheckRestartResponse) Reset() {
 	*x = CheckRestartResponse{}
-	mi := &file_server_serverpb_control_proto_msgTypes[6]
+	mi := &file_server_serverpb_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +438,7 @@ func (x *CheckRestartResponse) String() string {
 func (*CheckRestartResponse) ProtoMessage() {}
 
 func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[6]
+	mi := &file_server_serverpb_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +451,7 @@ func (x *CheckRestartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRestartResponse.ProtoReflect.Descriptor instead.
 func (*CheckRestartResponse) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{6}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckRestartResponse) GetCheckedShards() []uint32 {
@@ -402,7 +473,7 @@ type ChangePolicyRequest struct {
 
 func (x *ChangePolicyRequest) Reset() {
 	*x = ChangePolicyRequest{}
-	mi := &file_server_serverpb_control_proto_msgTypes[7]
+	mi := &file_server_serverpb_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +485,7 @@ func (x *ChangePolicyRequest) String() string {
 func (*ChangePolicyRequest) ProtoMessage() {}
 
 func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[7]
+	mi := &file_server_serverpb_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +498,7 @@ func (x *ChangePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePolicyRequest.ProtoReflect.Descriptor instead.
 func (*ChangePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{7}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangePolicyRequest) GetAudit() *ledgerpb.AuditRecord {
@@ -461,7 +532,7 @@ type UpdateQuotaRequest struct {
 
 func (x *UpdateQuotaRequest) Reset() {
 	*x = UpdateQuotaRequest{}
-	mi := &file_server_serverpb_control_proto_msgTypes[8]
+	mi := &file_server_serverpb_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +544,7 @@ func (x *UpdateQuotaRequest) String() string {
 func (*UpdateQuotaRequest) ProtoMessage() {}
 
 func (x *UpdateQuotaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_server_serverpb_control_proto_msgTypes[8]
+	mi := &file_server_serverpb_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +557,7 @@ func (x *UpdateQuotaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateQuotaRequest.ProtoReflect.Descriptor instead.
 func (*UpdateQuotaRequest) Descriptor() ([]byte, []int) {
-	return file_server_serverpb_control_proto_rawDescGZIP(), []int{8}
+	return file_server_serverpb_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateQuotaRequest) GetAudit() *ledgerpb.AuditRecord {
@@ -509,13 +580,20 @@ const file_server_serverpb_control_proto_rawDesc = "" +
 	"\n" +
 	"\x1dserver/serverpb/control.proto\x12\fumbra.server\x1a-cluster/directory/directorypb/directory.proto\x1a\x1cledger/ledgerpb/ledger.proto\x1a\x16umbra/v1/cluster.proto\x1a\x15umbra/v1/policy.proto\x1a\x15umbra/v1/tenant.proto\"=\n" +
 	"\x10GetStatusRequest\x12)\n" +
-	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\xd3\x01\n" +
+	"\x10include_renewals\x18\x01 \x01(\bR\x0fincludeRenewals\"\x82\x02\n" +
 	"\x11GetStatusResponse\x12.\n" +
 	"\x06server\x18\x01 \x01(\v2\x16.umbra.v1.ServerStatusR\x06server\x12-\n" +
 	"\x06shards\x18\x02 \x03(\v2\x15.umbra.v1.ShardStatusR\x06shards\x121\n" +
 	"\brenewals\x18\x03 \x03(\v2\x15.umbra.server.RenewalR\brenewals\x12,\n" +
 	"\x12max_format_version\x18\n" +
-	" \x01(\rR\x10maxFormatVersion\"c\n" +
+	" \x01(\rR\x10maxFormatVersion\x12-\n" +
+	"\x05loads\x18\v \x03(\v2\x17.umbra.server.ShardLoadR\x05loads\"q\n" +
+	"\tShardLoad\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1e\n" +
+	"\n" +
+	"saturation\x18\x02 \x01(\x01R\n" +
+	"saturation\x12.\n" +
+	"\x13commands_per_second\x18\x03 \x01(\x01R\x11commandsPerSecond\"c\n" +
 	"\aRenewal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05cells\x18\x02 \x03(\tR\x05cells\x12.\n" +
@@ -558,59 +636,61 @@ func file_server_serverpb_control_proto_rawDescGZIP() []byte {
 	return file_server_serverpb_control_proto_rawDescData
 }
 
-var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_server_serverpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_server_serverpb_control_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),              // 0: umbra.server.GetStatusRequest
 	(*GetStatusResponse)(nil),             // 1: umbra.server.GetStatusResponse
-	(*Renewal)(nil),                       // 2: umbra.server.Renewal
-	(*DirectoryOffer)(nil),                // 3: umbra.server.DirectoryOffer
-	(*StageShardRequest)(nil),             // 4: umbra.server.StageShardRequest
-	(*StageShardResponse)(nil),            // 5: umbra.server.StageShardResponse
-	(*CheckRestartResponse)(nil),          // 6: umbra.server.CheckRestartResponse
-	(*ChangePolicyRequest)(nil),           // 7: umbra.server.ChangePolicyRequest
-	(*UpdateQuotaRequest)(nil),            // 8: umbra.server.UpdateQuotaRequest
-	(*v1.ServerStatus)(nil),               // 9: umbra.v1.ServerStatus
-	(*v1.ShardStatus)(nil),                // 10: umbra.v1.ShardStatus
-	(*directorypb.Directory)(nil),         // 11: umbra.directory.Directory
-	(*ledgerpb.AuditRecord)(nil),          // 12: umbra.ledger.AuditRecord
-	(*v1.Policy)(nil),                     // 13: umbra.v1.Policy
-	(*ledgerpb.Quota)(nil),                // 14: umbra.ledger.Quota
-	(*v1.UpdateQuotaRequest)(nil),         // 15: umbra.v1.UpdateQuotaRequest
-	(*v1.TransferLeadershipRequest)(nil),  // 16: umbra.v1.TransferLeadershipRequest
-	(*v1.CheckRestartRequest)(nil),        // 17: umbra.v1.CheckRestartRequest
-	(*v1.TransferLeadershipResponse)(nil), // 18: umbra.v1.TransferLeadershipResponse
-	(*ledgerpb.Policy)(nil),               // 19: umbra.ledger.Policy
-	(*v1.UpdateQuotaResponse)(nil),        // 20: umbra.v1.UpdateQuotaResponse
+	(*ShardLoad)(nil),                     // 2: umbra.server.ShardLoad
+	(*Renewal)(nil),                       // 3: umbra.server.Renewal
+	(*DirectoryOffer)(nil),                // 4: umbra.server.DirectoryOffer
+	(*StageShardRequest)(nil),             // 5: umbra.server.StageShardRequest
+	(*StageShardResponse)(nil),            // 6: umbra.server.StageShardResponse
+	(*CheckRestartResponse)(nil),          // 7: umbra.server.CheckRestartResponse
+	(*ChangePolicyRequest)(nil),           // 8: umbra.server.ChangePolicyRequest
+	(*UpdateQuotaRequest)(nil),            // 9: umbra.server.UpdateQuotaRequest
+	(*v1.ServerStatus)(nil),               // 10: umbra.v1.ServerStatus
+	(*v1.ShardStatus)(nil),                // 11: umbra.v1.ShardStatus
+	(*directorypb.Directory)(nil),         // 12: umbra.directory.Directory
+	(*ledgerpb.AuditRecord)(nil),          // 13: umbra.ledger.AuditRecord
+	(*v1.Policy)(nil),                     // 14: umbra.v1.Policy
+	(*ledgerpb.Quota)(nil),                // 15: umbra.ledger.Quota
+	(*v1.UpdateQuotaRequest)(nil),         // 16: umbra.v1.UpdateQuotaRequest
+	(*v1.TransferLeadershipRequest)(nil),  // 17: umbra.v1.TransferLeadershipRequest
+	(*v1.CheckRestartRequest)(nil),        // 18: umbra.v1.CheckRestartRequest
+	(*v1.TransferLeadershipResponse)(nil), // 19: umbra.v1.TransferLeadershipResponse
+	(*ledgerpb.Policy)(nil),               // 20: umbra.ledger.Policy
+	(*v1.UpdateQuotaResponse)(nil),        // 21: umbra.v1.UpdateQuotaResponse
 }
 var file_server_serverpb_control_proto_depIdxs = []int32{
-	9,  // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
-	10, // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
-	2,  // 2: umbra.server.GetStatusResponse.renewals:type_name -> umbra.server.Renewal
-	11, // 3: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
-	12, // 4: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
-	13, // 5: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
-	14, // 6: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
-	12, // 7: umbra.server.UpdateQuotaRequest.audit:type_name -> umbra.ledger.AuditRecord
-	15, // 8: umbra.server.UpdateQuotaRequest.update:type_name -> umbra.v1.UpdateQuotaRequest
-	0,  // 9: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
-	3,  // 10: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
-	4,  // 11: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
-	16, // 12: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
-	17, // 13: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
-	7,  // 14: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
-	8,  // 15: umbra.server.ControlService.UpdateQuota:input_type -> umbra.server.UpdateQuotaRequest
-	1,  // 16: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
-	3,  // 17: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
-	5,  // 18: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
-	18, // 19: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
-	6,  // 20: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
-	19, // 21: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
-	20, // 22: umbra.server.ControlService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
-	16, // [16:23] is the sub-list for method output_type
-	9,  // [9:16] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	10, // 0: umbra.server.GetStatusResponse.server:type_name -> umbra.v1.ServerStatus
+	11, // 1: umbra.server.GetStatusResponse.shards:type_name -> umbra.v1.ShardStatus
+	3,  // 2: umbra.server.GetStatusResponse.renewals:type_name -> umbra.server.Renewal
+	2,  // 3: umbra.server.GetStatusResponse.loads:type_name -> umbra.server.ShardLoad
+	12, // 4: umbra.server.DirectoryOffer.directory:type_name -> umbra.directory.Directory
+	13, // 5: umbra.server.ChangePolicyRequest.audit:type_name -> umbra.ledger.AuditRecord
+	14, // 6: umbra.server.ChangePolicyRequest.policy:type_name -> umbra.v1.Policy
+	15, // 7: umbra.server.ChangePolicyRequest.quota:type_name -> umbra.ledger.Quota
+	13, // 8: umbra.server.UpdateQuotaRequest.audit:type_name -> umbra.ledger.AuditRecord
+	16, // 9: umbra.server.UpdateQuotaRequest.update:type_name -> umbra.v1.UpdateQuotaRequest
+	0,  // 10: umbra.server.ControlService.GetStatus:input_type -> umbra.server.GetStatusRequest
+	4,  // 11: umbra.server.ControlService.ExchangeDirectory:input_type -> umbra.server.DirectoryOffer
+	5,  // 12: umbra.server.ControlService.StageShard:input_type -> umbra.server.StageShardRequest
+	17, // 13: umbra.server.ControlService.TransferLeadership:input_type -> umbra.v1.TransferLeadershipRequest
+	18, // 14: umbra.server.ControlService.CheckRestart:input_type -> umbra.v1.CheckRestartRequest
+	8,  // 15: umbra.server.ControlService.ChangePolicy:input_type -> umbra.server.ChangePolicyRequest
+	9,  // 16: umbra.server.ControlService.UpdateQuota:input_type -> umbra.server.UpdateQuotaRequest
+	1,  // 17: umbra.server.ControlService.GetStatus:output_type -> umbra.server.GetStatusResponse
+	4,  // 18: umbra.server.ControlService.ExchangeDirectory:output_type -> umbra.server.DirectoryOffer
+	6,  // 19: umbra.server.ControlService.StageShard:output_type -> umbra.server.StageShardResponse
+	19, // 20: umbra.server.ControlService.TransferLeadership:output_type -> umbra.v1.TransferLeadershipResponse
+	7,  // 21: umbra.server.ControlService.CheckRestart:output_type -> umbra.server.CheckRestartResponse
+	20, // 22: umbra.server.ControlService.ChangePolicy:output_type -> umbra.ledger.Policy
+	21, // 23: umbra.server.ControlService.UpdateQuota:output_type -> umbra.v1.UpdateQuotaResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_server_serverpb_control_proto_init() }
@@ -624,7 +704,7 @@ func file_server_serverpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_server_serverpb_control_proto_rawDesc), len(file_server_serverpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
