@@ -21,12 +21,20 @@ func newScenarioCommand() *cobra.Command {
 }
 
 func newScenarioBoundCommand() *cobra.Command {
+	var printsProblem bool
 	command := &cobra.Command{
 		Use:     "bound FILE",
 		Short:   "Validate a scenario and print the upper bound on its goodput",
 		Example: "  umbra scenario bound wave.jsonl.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if printsProblem {
+				problem, err := scenario.ReadProblem(arguments[0])
+				if err != nil {
+					return err
+				}
+				return printJSON(command.OutOrStdout(), problem)
+			}
 			bound, err := scenario.ComputeBound(arguments[0])
 			if err != nil {
 				return err
@@ -46,6 +54,7 @@ func newScenarioBoundCommand() *cobra.Command {
 			})
 		},
 	}
+	command.Flags().BoolVar(&printsProblem, "problem", false, "print the budgets and the tasks as JSON, for a linear program")
 	addJSONFlag(command)
 	return command
 }

@@ -30,34 +30,44 @@ type Bound struct {
 // ComputeBound reads the scenario at path twice and returns its goodput bound.
 // It keeps one hash for each task, to recognize retries.
 func ComputeBound(path string) (Bound, error) {
+	builder, model, err := readTasks(path, func(*Submit, fluidJob, int) {})
+	if builder == nil {
+		return Bound{}, err
+	}
+	return builder.computeBound(model), nil
+}
+
+// readTasks adds the distinct tasks of the scenario at path to a builder, which is nil after an error and for a scenario
+// without a duration. It calls visit for each feasible task, with the index of its only platform or -1.
+func readTasks(path string, visit func(*Submit, fluidJob, int)) (*boundBuilder, *LimitModel, error) {
 	outline, err := ReadOutline(path)
 	if err != nil || outline.EndTime == 0 {
-		return Bound{}, err
+		return nil, nil, err
 	}
 	model, err := outline.NewLimitModel()
 	if err != nil {
-		return Bound{}, err
+		return nil, nil, err
 	}
 	reader, err := Open(path)
 	if err != nil {
-		return Bound{}, err
+		return nil, nil, err
 	}
 	defer reader.Close()
 	builder := newBoundBuilder(outline)
 	seed, seenTasks := maphash.MakeSeed(), make(map[uint64]struct{}, outline.SubmitCount)
 	for event, err := range reader.Events() {
 		if err != nil {
-			return Bound{}, err
+			return nil, nil, err
 		}
 		if task, ok := event.(*Submit); ok {
 			hash := maphash.Comparable(seed, task.TaskKey)
 			if _, isRetry := seenTasks[hash]; !isRetry {
 				seenTasks[hash] = struct{}{}
-				builder.addTask(task)
+				builder.addTask(task, visit)
 			}
 		}
 	}
-	return builder.computeBound(model), nil
+	return builder, model, nil
 }
 
 type boundBuilder struct {
@@ -85,7 +95,7 @@ func newBoundBuilder(outline *Outline) *boundBuilder {
 	}
 }
 
-func (b *boundBuilder) addTask(task *Submit) {
+func (b *boundBuilder) addTask(task *Submit, visit func(*Submit, fluidJob, int)) {
 	b.bound.Offered += task.GetWattSeconds()
 	job, ok := b.relaxTask(task)
 	if !ok {
@@ -93,13 +103,15 @@ func (b *boundBuilder) addTask(task *Submit) {
 	}
 	b.bound.Feasible += task.GetWattSeconds()
 	b.fleet.addJob(job)
+	platformIndex := -1
 	if len(task.Platforms) == 1 {
-		platformIndex, _ := b.outline.Fleet.ParsePlatformName(task.Platforms[0]) // The reader has validated it.
+		platformIndex, _ = b.outline.Fleet.ParsePlatformName(task.Platforms[0]) // The reader has validated it.
 		if b.pinned[platformIndex] == nil {
 			b.pinned[platformIndex] = newRelaxation(platformGridSize, b.outline.EndTime.Seconds())
 		}
 		b.pinned[platformIndex].addJob(job)
 	}
+	visit(task, job, platformIndex)
 }
 
 // relaxTask returns a task's window and highest draw, and whether it could finish on an empty fleet.
