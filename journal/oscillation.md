@@ -21,3 +21,12 @@ counts. That gave 0.775. The rest came with lowering the least gain that is wort
 shortest recent rise instead of the last one did not help.
 
 Greedy stays ahead at short periods, since it knows the true limit and suspends for free. Gradual oscillations are treated as ramps.
+
+## The published limits are in the ledger
+
+At first only the leader's memory held the limits that damping kept back. An old leader that was elected again once released limits that
+another had since replaced, and a new leader could release nothing until the cell published again. They are now a field of the
+publication's `Telemetry`, so the next publication replaces them with it, also on a leader of 0.1.0, and any leader can end the damping.
+
+We looked at merging the four mechanisms that smooth limits. The delay of a rise and the damping already are one function with two
+horizons. The fallback and the withdrawal of a rise lower limits on a timer, and the headroom of a ramp changes no limit, so they stay apart.

@@ -47,6 +47,8 @@ type cutHistory struct {
 
 // observe notes whether the publication that replaced old, which may be nil, by cell was a cut.
 func (h *cutHistory) observe(now int64, old, cell *ledgerpb.Cell) {
+	// Stale telemetry is never released.
+	h.oscillation.isDamped = len(cell.Telemetry.GetPublishedLimits()) > 0 && !cell.TelemetryStale
 	if old == nil || ledger.ComparePublications(cell.Telemetry, old.Telemetry) <= 0 {
 		return
 	}
@@ -130,7 +132,7 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		record.Telemetry = advanceObservation(now, withDefaultRatings(publication, record.Telemetry), publication.Forecast, record.Limits)
 		record.Limits, record.TelemetryStale = convertForecast(now, record.Telemetry, publication.Forecast), false
 		if cell != nil {
-			record.Limits = cell.dampLimits(now, record.Limits, record.Telemetry)
+			cell.dampLimits(now, record)
 		}
 		if err := p.commitLimits(now, cell, record); err != nil {
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)

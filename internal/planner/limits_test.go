@@ -98,6 +98,22 @@ func TestSlowOscillationSpeedsUpJobsWithoutDecisions(t *testing.T) {
 	expectEqual(t, "power after the oscillation", s.sumPower("task"), 1800)
 }
 
+func TestNewLeaderEndsTheDampingOfAnOscillation(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	for _, powerWatts := range []int64{1300, 2000, 1300, 2000} {
+		s.publish("p0-c0", powerWatts)
+		s.advance(second)
+	}
+	getPowerLimit := func() int64 { return findLimit(s.state.Cell("p0-c0").Record.Limits, s.now).Power }
+	expectEqual(t, "power limit during the oscillation", getPowerLimit(), 1300*watt)
+
+	s.planner = New(s.state)
+	s.planner.BecomeLeader(s.now)
+	s.advance(4 * second)
+
+	expectEqual(t, "power limit under the new leader", getPowerLimit(), 2000*watt)
+}
+
 func TestReelectedLeaderReleasesNoOutdatedLimits(t *testing.T) {
 	s := newTestShard(t, 1, 1)
 	for _, powerWatts := range []int64{1300, 2000, 1300, 2000} {

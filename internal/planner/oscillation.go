@@ -28,11 +28,8 @@ type oscillation struct {
 	fellAt, roseAt int64
 	// period is the time between the last two falls, and highTime how long the limit was high before the last.
 	period, highTime int64
-	// published holds the limits that the ledger's are kept below, or nil. Only the
-	// leader has them; after a failover, the cell's next publication ends the damping.
-	published []*ledgerpb.LimitStep
-	// publishedWith is their publication. Another leader may have committed a newer one since, or this one may have been reverted.
-	publishedWith *ledgerpb.Telemetry
+	// isDamped is set while the cell's telemetry has PublishedLimits.
+	isDamped bool
 }
 
 // hasSteppedDown reports whether a limit of after is a step below that of before.
@@ -66,33 +63,44 @@ func (o *oscillation) isActive(now int64) bool { return now < o.getEnd() }
 
 // getReleaseTime returns when the published limits apply again, or Never.
 func (o *oscillation) getReleaseTime() int64 {
-	if o.published == nil {
+	if !o.isDamped {
 		return Never
 	}
 	return o.getEnd()
 }
 
-// dampLimits returns the limits for the ledger, given the cell's published limits and its next telemetry.
-func (c *cellEntry) dampLimits(now int64, published []*ledgerpb.LimitStep, telemetry *ledgerpb.Telemetry) []*ledgerpb.LimitStep {
-	o, restoreAt := &c.cut.oscillation, c.cut.restoreAt
-	o.published, o.publishedWith = nil, telemetry
-	switch {
-	case o.isActive(now):
-		o.published, restoreAt = published, restoreTimes{now + oscillationHorizon, now + oscillationHorizon}
-		if hasSteppedDown(telemetry, c.Record.Telemetry) {
-			return delayRise(published, c.Record.Limits, now+o.highTime-o.highTime/minStepDivisor, restoreAt)
+// dampLimits lowers the published limits of record, the cell's next one, while it oscillates or has just been cut.
+func (c *cellEntry) dampLimits(now int64, record *ledgerpb.Cell) {
+	o, from, restoreAt := &c.cut.oscillation, now, c.cut.restoreAt
+	if o.isActive(now) {
+		record.Telemetry = withPublishedLimits(record.Telemetry, record.Limits)
+		restoreAt = restoreTimes{now + oscillationHorizon, now + oscillationHorizon}
+		if hasSteppedDown(record.Telemetry, c.Record.Telemetry) {
+			from += o.highTime - o.highTime/minStepDivisor
 		}
-	case now >= max(restoreAt.power, restoreAt.heat):
-		return published
 	}
-	return delayRise(published, c.Record.Limits, now, restoreAt)
+	if now < max(restoreAt.power, restoreAt.heat) {
+		record.Limits = delayRise(record.Limits, c.Record.Limits, from, restoreAt)
+	}
 }
 
 // releaseLimits gives a cell whose oscillation has ended its published limits.
 func (p *Planner) releaseLimits(now int64, cell *cellEntry) {
-	record, o := lifecycle.CopyCell(cell.Record), &cell.cut.oscillation
-	record.Limits, o.published = o.published, nil
-	if !record.TelemetryStale && ledger.ComparePublications(record.Telemetry, o.publishedWith) == 0 {
-		_ = p.commitLimits(now, cell, record)
+	_ = p.commitLimits(now, cell, replaceLimits(cell.Record, cell.Record.Telemetry.PublishedLimits))
+}
+
+// replaceLimits returns a copy of cell with limits, which hold until its next publication.
+func replaceLimits(cell *ledgerpb.Cell, limits []*ledgerpb.LimitStep) *ledgerpb.Cell {
+	record := lifecycle.CopyCell(cell)
+	record.Limits = limits
+	if len(cell.Telemetry.GetPublishedLimits()) > 0 {
+		record.Telemetry = withPublishedLimits(cell.Telemetry, nil)
 	}
+	return record
+}
+
+func withPublishedLimits(telemetry *ledgerpb.Telemetry, limits []*ledgerpb.LimitStep) *ledgerpb.Telemetry {
+	telemetry = ledger.CopyMessage(telemetry)
+	telemetry.PublishedLimits = limits
+	return telemetry
 }

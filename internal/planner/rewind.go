@@ -51,7 +51,7 @@ func releaseReservation(wrongTime, now int64, old *ledgerpb.Task) *ledgerpb.Task
 // rewindCell returns a copy of old whose limits hold at now. The forecast up to wrongTime
 // was discarded, so the lowest known limit applies until the next publication.
 func rewindCell(wrongTime, now int64, old *ledgerpb.Cell) *ledgerpb.Cell {
-	record := lifecycle.CopyCell(old)
+	record := replaceLimits(old, nil)
 	if len(old.Limits) > 0 {
 		lowest := &ledgerpb.LimitStep{Start: now, Power: old.Limits[0].Power, Heat: old.Limits[0].Heat}
 		for _, step := range old.Limits {

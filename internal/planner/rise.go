@@ -2,7 +2,6 @@ package planner
 
 import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -63,13 +62,11 @@ func (p *Planner) findRiseExpiry(cell *cellEntry) int64 {
 // withdrawRises removes every rise from the limits of a cell that has not observed one in time.
 // Its next publication replaces the limits as usual.
 func (p *Planner) withdrawRises(now int64, cell *cellEntry) {
-	record := lifecycle.CopyCell(cell.Record)
-	ceiling := findObservedLimit(record, now)
-	record.Limits = nil
+	ceiling := findObservedLimit(cell.Record, now)
+	var limits []*ledgerpb.LimitStep
 	for _, step := range cell.Record.Limits[findLimitIndex(cell.Record.Limits, now):] {
 		ceiling = ceiling.Min(timeline.Load{Power: step.Power, Heat: step.Heat})
-		record.Limits = appendLimit(record.Limits, step.Start, ceiling)
+		limits = appendLimit(limits, step.Start, ceiling)
 	}
-	cell.cut.oscillation.published = nil
-	_ = p.commitLimits(now, cell, record)
+	_ = p.commitLimits(now, cell, replaceLimits(cell.Record, limits))
 }

@@ -2924,6 +2924,20 @@ func (m *Telemetry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if len(m.PublishedLimits) > 0 {
+		for iNdEx := len(m.PublishedLimits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PublishedLimits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.AssumedHeat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssumedHeat))
 		i--
@@ -4597,6 +4611,12 @@ func (m *Telemetry) SizeVT() (n int) {
 	}
 	if m.AssumedHeat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AssumedHeat))
+	}
+	if len(m.PublishedLimits) > 0 {
+		for _, e := range m.PublishedLimits {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	l = len(m.Publisher)
 	if l > 0 {
@@ -12670,6 +12690,40 @@ func (m *Telemetry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PublishedLimits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PublishedLimits = append(m.PublishedLimits, &LimitStep{})
+			if err := m.PublishedLimits[len(m.PublishedLimits)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Publisher", wireType)
