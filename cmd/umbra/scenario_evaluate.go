@@ -20,7 +20,8 @@ func newScenarioEvaluateCommand() *cobra.Command {
 		Use:   "evaluate FILE",
 		Short: "Run the planner over a scenario in virtual time, and print its goodput",
 		Long: `Run the planner over a scenario in virtual time, and print its goodput beside
-the upper bound and a greedy baseline. No process is started, and fault events are ignored.`,
+the upper bound and a greedy baseline. It also prints the run time that failures cost jobs with state. No process
+is started, and the only faults that count are those that kill or wipe cells.`,
 		Example: "  umbra scenario evaluate wave.jsonl.gz",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -87,6 +88,7 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	addNumber("Standard work of small tenants", report.SmallTenantWork.Share)
 	addNumber("Worst-served small tenant", report.WorstSmallTenant.Share)
 	rows.addRow()
+	addLostWorkRows(rows, &report.LostWork)
 	rows.addRow("GUARDS")
 	for _, outcome := range slices.Sorted(maps.Keys(report.FirstOutcomes)) {
 		rows.addField("First "+outcome, fmt.Sprint(report.FirstOutcomes[outcome]))
@@ -108,4 +110,20 @@ func addEvaluationRows(rows *table, report *evaluator.Report) {
 	addNumber("Planner microseconds a task", report.PlannerMicrosecondsPerTask)
 	addNumber("Planner cores in the busiest 10 s", report.PeakPlannerCores)
 	rows.addField("Fault events ignored", fmt.Sprint(report.IgnoredFaults))
+}
+
+func addLostWorkRows(rows *table, lost *evaluator.LostWork) {
+	rows.addRow("MINUTES OF RUN TIME LOST BY A JOB WITH STATE")
+	for _, kind := range slices.Sorted(maps.Keys(lost.Failures)) {
+		loss := lost.Failures[kind]
+		rows.addField("Failure "+kind, fmt.Sprintf("%.1f (%d jobs, %.0f%% lost nothing)", loss.MeanSeconds/60, loss.JobCount, 100*loss.SavedShare))
+	}
+	rows.addField("At risk in a reset", fmt.Sprintf("%.1f", lost.ResetExposureSeconds/60))
+	rows.addField("At risk with the cell", fmt.Sprintf("%.1f", lost.CellExposureSeconds/60))
+	rows.addField("At risk with the platform", fmt.Sprintf("%.1f", lost.PlatformExposureSeconds/60))
+	rows.addField("Backplane use", fmt.Sprintf("%.3f", lost.BackplaneUse))
+	if lost.WarningLinkUse > 0 {
+		rows.addField("Link use of a warned cell", fmt.Sprintf("%.3f", lost.WarningLinkUse))
+	}
+	rows.addRow()
 }

@@ -55,7 +55,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 				newWaveCommand("wave", "A mixed workload above the budget, while eclipses cross the fleet", scenario.NewWaveOptions()),
 				newWaveCommand("day", "A day at true durations and state sizes, with orbits", scenario.NewDayOptions()),
 				newWaveCommand("stampede", "A wave of job arrays that arrive in bursts and share deadlines", scenario.NewStampedeOptions()),
-				newOverloadCommand(), newCutCommand(), newEvacuationCommand(), newBacklogCommand()),
+				newOverloadCommand(), newCutCommand(), newEvacuationCommand(), newFailuresCommand(), newBacklogCommand()),
 			newScenarioImportCommand(), newScenarioBoundCommand(), newScenarioEvaluateCommand(), newScenarioRunCommand(), newScenarioCheckCommand()),
 	)
 	addCompletionCommand(root)

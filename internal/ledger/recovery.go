@@ -122,3 +122,8 @@ func checkPoints(old, task *ledgerpb.Task) error {
 	}
 	return nil
 }
+
+// ComputeUnsavedTime returns the run time, at the requested power, that the task has done by now since saved, which may be nil.
+func ComputeUnsavedTime(task *ledgerpb.Task, saved *ledgerpb.Checkpoint, now int64) int64 {
+	return max(0, EstimateWorkDone(task, now)-saved.GetWorkDone()) / task.Spec.Power
+}

@@ -31,8 +31,19 @@ type cell struct {
 	wakeAt           int64
 	// deliveryAt is when the last message that was sent to the cell arrives.
 	deliveryAt int64
-	// savedWork holds, by object id, the work that the newest stored version covers.
-	savedWork map[uint64]int64
+
+	isAlive        bool
+	diskID, bootID uint64
+	// disk holds the stored versions by object id, and instances the last that each job has restored or captured.
+	disk      map[uint64][]*version
+	instances map[uint64]*version
+
+	sendLink, receiveLink link
+	// flows holds the transfers of the cell's own operations. flowCount includes those of its peers that pass it.
+	flows     map[*core.Operation]*flow
+	flowCount int
+	// incomingRate is in bytes per millisecond.
+	incomingRate float64
 }
 
 // deliver runs receive on the cell after a message delay, and after every earlier message.
@@ -41,16 +52,24 @@ func (c *cell) deliver(receive func()) {
 	c.schedule(c.deliveryAt, receive)
 }
 
-// schedule passes an input to the core at time.
+// schedule passes an input to the core at time, unless its agent has died by then.
 func (c *cell) schedule(time int64, input func()) {
+	bootID := c.bootID
 	c.run.events.Push(time, func() {
-		input()
-		c.advance()
+		if c.isAlive && c.bootID == bootID {
+			input()
+			c.advance()
+		}
 	})
 }
 
 func (c *cell) deliverUpdate(update *agentpb.ScheduleUpdate) {
-	c.deliver(func() { c.core.ApplyUpdate(update) })
+	c.deliver(func() {
+		c.core.ApplyUpdate(update)
+		if update.Flags != nil {
+			c.run.network.scheduleUpdate(c.run.now)
+		}
+	})
 }
 
 // advance lets the core act on its inputs and the true limit, and schedules the next call.
@@ -61,6 +80,7 @@ func (c *cell) advance() {
 		Power: c.limit.Power, Heat: c.limit.Heat,
 		LinkRate: int64(r.fleet.BackplaneBitsPerSecond / 8), TransferHeat: scenario.ToMilliwatts(r.fleet.TransferHeatWatts),
 	})
+	c.core.SetRecentBytes(int64(c.incomingRate * core.HeatDecayTime))
 	c.core.Advance(r.now)
 	wakeAt := min(max(c.core.NextWakeTime(), r.now+1), c.limitChangeAt)
 	if c.limit != c.nextLimit && (c.core.IsShedding() || !c.getLoad().FitsIn(c.nextLimit)) {
@@ -69,7 +89,7 @@ func (c *cell) advance() {
 	if wakeAt < c.wakeAt || c.wakeAt <= r.now {
 		c.wakeAt = wakeAt
 		r.events.Push(wakeAt, func() {
-			if c.wakeAt == wakeAt {
+			if c.wakeAt == wakeAt && c.isAlive {
 				c.advance()
 			}
 		})
@@ -91,19 +111,22 @@ func (c *cell) getLoad() timeline.Load { return timeline.Load{Power: c.draw.Powe
 
 // SendReport implements core.Effects.
 func (c *cell) SendReport(number uint64, report *ledgerpb.Report) {
-	r := c.run
+	r, bootID := c.run, c.bootID
 	r.events.Push(r.delays.drawReportTime(r.now, len(report.GetExit().GetReceipts()) > 0), func() {
 		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Report{Report: report}})
-		if report.GetExit() != nil || report.GetCheckpoint() != nil {
+		if c.bootID == bootID && (report.GetExit() != nil || report.GetCheckpoint() != nil) {
 			c.deliver(func() { c.core.ApplyResult(r.now, number) })
 		}
 	})
 }
 
 // SetDraw implements core.Effects.
-func (c *cell) SetDraw(draw core.Draw) { c.draw = draw }
+func (c *cell) SetDraw(draw core.Draw) {
+	c.draw = draw
+	c.setRates(draw)
+}
 
-// The remaining effects concern drivers and restarts, which the evaluator does not model.
+// The remaining effects concern drivers and saved exits, which the evaluator does not model.
 
 func (*cell) SetPowerShare(uint64, float64)      {}
 func (*cell) SendStopSignal(uint64)              {}
@@ -111,4 +134,3 @@ func (*cell) RecordEvent(*umbrav1.JobEvent)      {}
 func (*cell) AcknowledgeRequests(uint64, uint64) {}
 func (*cell) SaveExit(*ledgerpb.ExitReport)      {}
 func (*cell) ForgetExit(uint64)                  {}
-func (*cell) CancelOperation(*core.Operation)    {}

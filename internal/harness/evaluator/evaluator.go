@@ -2,7 +2,8 @@
 // virtual time, and reports goodput beside its upper bound and a greedy baseline.
 //
 // Each cell runs the production agent core, with a model of its hardware. Messages have
-// random delays. The model has no faults and no thermal inertia.
+// random delays. Transfers share the backplanes and the receivers' heat as fluids. Cells may be killed
+// or wiped. The model has no other faults, no disk time and no thermal inertia.
 package evaluator
 
 import (
@@ -108,10 +109,9 @@ type run struct {
 
 	cells       []*cell
 	cellsByName map[string]*cell
-	// backplaneFreeAt is, by platform, when its queued transfers end.
-	backplaneFreeAt []int64
-	seenKeys        map[scenario.TaskKey]bool
-	statistics      *statistics
+	network     network
+	seenKeys    map[scenario.TaskKey]bool
+	statistics  *statistics
 }
 
 func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
@@ -123,9 +123,10 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	r := &run{
 		fleet: outline.Fleet, model: model, state: state, planner: planner.New(state), now: startTime, delays: newDelayModel(delay),
 		endTime: toLedgerTime(outline.EndTime), events: eventqueue.New[int64](), flags: schedule.NewFlagTracker(),
-		cellsByName: map[string]*cell{}, backplaneFreeAt: make([]int64, outline.Fleet.Platforms),
-		seenKeys: map[scenario.TaskKey]bool{}, statistics: newStatistics(),
+		cellsByName: map[string]*cell{},
+		seenKeys:    map[scenario.TaskKey]bool{}, statistics: newStatistics(),
 	}
+	r.network = network{run: r, dueAt: planner.Never, backplanes: slices.Repeat([]link{{capacity: r.fleet.BackplaneBitsPerSecond / 8000}}, r.fleet.Platforms)}
 	r.planner.BecomeLeader(r.now)
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetPolicy{SetPolicy: &ledgerpb.Policy{
 		ApprovalThreshold: scenario.ToMilliwatts(r.fleet.ApprovalThresholdWatts),
@@ -135,7 +136,9 @@ func newRun(outline *scenario.Outline, delay time.Duration) (*run, error) {
 	}
 	r.repeat(heartbeatInterval, func() {
 		for _, cell := range r.cells {
-			r.planner.RecordHeartbeat(r.now, cell.name)
+			if cell.isAlive {
+				r.planner.RecordHeartbeat(r.now, cell.name)
+			}
 		}
 	})
 	r.repeat(max(1, outline.EndTime.Milliseconds()/sampleCount), r.sampleBudget)
@@ -234,6 +237,11 @@ func (r *run) sampleBudget() {
 	r.statistics.backlog.add(float64(r.statistics.waitingCount), 1)
 	for _, cell := range r.cells {
 		r.statistics.observeBudget(r.getTrueLimit(cell, r.now), r.state.Cell(cell.name).Timeline.At(r.now), cell.getLoad(), isWorkWaiting)
+		if len(cell.instances) > 0 && r.now-startTime >= r.endTime-r.now {
+			for _, task := range cell.listStatefulJobs() {
+				r.statistics.losses.observeExposure(r.now, task)
+			}
+		}
 	}
 }
 
@@ -258,12 +266,14 @@ func (r *run) playEvent(event scenario.Event) error {
 	case *scenario.Quota:
 		r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_SetQuota{SetQuota: convertQuota(event)}})
 	case *scenario.Degrade:
-		r.setDegraded(event.Cell, true)
+		r.degradeCell(event)
 	case *scenario.Recover:
-		r.setDegraded(event.Cell, false)
+		r.cellsByName[event.Cell].restart()
+		r.setDegraded(r.cellsByName[event.Cell], false)
 	case *scenario.Fault:
-		r.statistics.ignoredFaultCount++
+		r.injectFault(event)
 	case *scenario.End:
+		r.statistics.LostWork = r.statistics.losses.summarize(r.network.computeBackplaneUse())
 		for _, task := range r.state.Tasks() {
 			r.statistics.observeOutcome(r.now, task)
 		}

@@ -1,58 +1,216 @@
 package evaluator
 
 import (
+	"math"
+	"slices"
+
 	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/agent/peer"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
-// StartOperation implements core.Effects. Only transfers take time, and no operation fails.
-func (c *cell) StartOperation(operation *core.Operation) {
-	result, byteCount := core.Result{Content: operation.Content}, int64(0)
-	switch operation.Kind {
-	case core.OperationCapture:
-		result.Content = &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: []byte("result")}
-		if operation.Purpose != core.PurposeResult {
-			result.Content.StateTree, result.Content.StateBytes = []byte("state"), operation.Task.Spec.StateBytes
-		}
-		c.savedWork[operation.ID] = operation.WorkDone
-	case core.OperationReplicate:
-		result = c.replicate(operation)
-		byteCount = result.BytesSent
-	case core.OperationFetch:
-		byteCount = operation.Content.StateBytes
-		c.savedWork[operation.ID] = c.run.cellsByName[operation.Cells[0]].savedWork[operation.ID]
-	case core.OperationDelete:
-		delete(c.savedWork, operation.ID)
-	}
-	c.schedule(c.run.queueTransfer(c.platformIndex, byteCount), func() { c.core.CompleteOperation(c.run.now, operation, result) })
+const (
+	// A push waits for its receiver's schedule in steps of schedulePollInterval milliseconds, at most maxSchedulePolls times.
+	schedulePollInterval = 10
+	maxSchedulePolls     = 300
+)
+
+// version is a stored version of a synthetic job's state.
+type version struct {
+	content  *ledgerpb.Content
+	workDone int64
+	// rewriteCount is how many times over the job had rewritten its state, which it does in rotation.
+	rewriteCount float64
 }
 
-// replicate stores the newest version on the operation's cells, and returns the bytes that they lacked.
-func (c *cell) replicate(operation *core.Operation) (result core.Result) {
-	id := operation.ID
-	for _, name := range operation.Cells {
-		peer, missingShare := c.run.cellsByName[name], 1.0
-		if savedWork, exists := peer.savedWork[id]; exists {
-			missingShare = min(1, driver.ComputeDirtyShare(operation.Task, c.savedWork[id]-savedWork))
+// findVersion returns the stored version that content names, or nil.
+func (c *cell) findVersion(id uint64, content *ledgerpb.Content) *version {
+	index := slices.IndexFunc(c.disk[id], func(stored *version) bool { return ledger.CompareVersions(stored.content, content) == 0 })
+	if index < 0 {
+		return nil
+	}
+	return c.disk[id][index]
+}
+
+// countMissingBytes returns the part of a version's state that the cell has in no other.
+func (c *cell) countMissingBytes(id uint64, missing *version) int64 {
+	share := 1.0
+	for _, stored := range c.disk[id] {
+		share = min(share, math.Abs(missing.rewriteCount-stored.rewriteCount))
+	}
+	return int64(share * float64(missing.content.StateBytes))
+}
+
+// StartOperation implements core.Effects. Only transfers take time.
+func (c *cell) StartOperation(operation *core.Operation) {
+	var result core.Result
+	switch id := operation.ID; operation.Kind {
+	case core.OperationProbe:
+		// No disk is ever slow, so one probe that never times out spares the events of all others.
+		c.schedule(c.run.now, func() { c.core.ExtendProbe(math.MaxInt64 / 4) })
+		return
+	case core.OperationReplicate:
+		c.schedule(c.run.now, func() { c.replicate(operation, nil, 0) })
+		return
+	case core.OperationFetch:
+		c.fetch(operation)
+		return
+	case core.OperationStart:
+		result = c.restore(operation)
+	case core.OperationCapture:
+		result.Content = c.capture(operation)
+	case core.OperationStop:
+		delete(c.instances, id)
+	case core.OperationCheck:
+		result.Status = c.check(operation)
+	case core.OperationDelete:
+		delete(c.disk, id)
+	}
+	c.completeOperation(operation, result)
+}
+
+// CancelOperation implements core.Effects.
+func (c *cell) CancelOperation(operation *core.Operation) {
+	if cancelled := c.flows[operation]; cancelled != nil {
+		c.run.network.abortFlows(func(f *flow) bool { return f == cancelled })
+	}
+}
+
+func (c *cell) completeOperation(operation *core.Operation, result core.Result) {
+	c.schedule(c.run.now, func() { c.core.CompleteOperation(c.run.now, operation, result) })
+}
+
+func (c *cell) restore(operation *core.Operation) core.Result {
+	content, restored := ledger.GetResumePoint(operation.Task).GetContent(), &version{}
+	if ledger.HasData(content) {
+		restored = c.findVersion(operation.ID, content)
+	}
+	if restored == nil {
+		return core.Result{Status: core.StatusLost}
+	}
+	c.instances[operation.ID] = restored
+	return core.Result{Content: content}
+}
+
+func (c *cell) capture(operation *core.Operation) *ledgerpb.Content {
+	id, previous := operation.ID, c.instances[operation.ID]
+	content := &ledgerpb.Content{Epoch: operation.Content.Epoch, Sequence: operation.Content.Sequence, ResultTree: []byte("result")}
+	if operation.Purpose != core.PurposeResult {
+		content.StateTree, content.StateBytes = []byte("state"), operation.Task.Spec.StateBytes
+	}
+	c.instances[id] = &version{content, operation.WorkDone, previous.rewriteCount + driver.ComputeDirtyShare(operation.Task, operation.WorkDone-previous.workDone)}
+	c.disk[id] = append(c.disk[id], c.instances[id])
+	return content
+}
+
+func (c *cell) check(operation *core.Operation) core.Status {
+	if c.findVersion(operation.ID, operation.Content) == nil {
+		return core.StatusLost
+	}
+	c.disk[operation.ID] = slices.DeleteFunc(c.disk[operation.ID], func(stored *version) bool {
+		return ledger.CompareVersions(stored.content, operation.Content) < 0 && ledger.CompareVersions(stored.content, operation.Retained) != 0
+	})
+	return core.StatusOK
+}
+
+// push is a receiver of a replication, which has admitted it.
+type push struct {
+	receiver *cell
+	core     *core.Cell
+	receipt  *ledgerpb.Receipt
+}
+
+// replicate has each cell of the chain, after those of pushes, admit the version, and then sends it to those that did.
+func (c *cell) replicate(operation *core.Operation, pushes []push, pollCount int) {
+	id, sent := operation.ID, c.findVersion(operation.ID, operation.Content)
+	for _, name := range operation.Cells[len(pushes):] {
+		receiver, token := c.run.cellsByName[name], uint64(0)
+		if receiver.isAlive {
+			token = receiver.core.BeginPush(id, c.name)
 		}
-		peer.savedWork[id] = c.savedWork[id]
-		result.BytesSent = max(result.BytesSent, int64(missingShare*float64(operation.Content.StateBytes)))
-		for _, replica := range c.run.state.Object(id).GetReplicas() {
-			if replica.Cell == name {
-				result.Receipts = append(result.Receipts, &ledgerpb.Receipt{Cell: name, Grant: replica.Grant})
+		if token == 0 && pollCount < maxSchedulePolls {
+			c.schedule(c.run.now+schedulePollInterval, func() { c.replicate(operation, pushes, pollCount+1) })
+			return
+		} else if token == 0 {
+			break
+		}
+		pushes = append(pushes, push{receiver, receiver.core, &ledgerpb.Receipt{Cell: name, Grant: token}})
+		receiver.advance()
+	}
+	chain := []*cell{c}
+	for _, admitted := range pushes {
+		chain = append(chain, admitted.receiver)
+	}
+	c.transfer(operation, chain, sent, func(byteCount int64, isComplete bool) core.Result {
+		result := core.Result{BytesSent: byteCount}
+		for _, admitted := range pushes {
+			if receiver := admitted.receiver; receiver.isAlive && receiver.core == admitted.core {
+				receiver.endPush(id, sent, isComplete)
+				if isComplete {
+					result.Receipts = append(result.Receipts, admitted.receipt)
+				}
 			}
 		}
-	}
-	return result
+		if sent == nil {
+			result.Status = core.StatusLost
+		}
+		return result
+	})
 }
 
-// queueTransfer queues byteCount on a platform's backplane, and returns when it has passed.
-func (r *run) queueTransfer(platformIndex int, byteCount int64) int64 {
-	if byteCount == 0 {
-		return r.now
+func (c *cell) endPush(id uint64, received *version, isComplete bool) {
+	if isComplete {
+		c.disk[id] = append(c.disk[id], received)
+		c.core.RecordReceived(id, received.content)
 	}
-	freeAt := &r.backplaneFreeAt[platformIndex]
-	*freeAt = max(*freeAt, r.now) + int64(float64(byteCount)*8000/r.fleet.BackplaneBitsPerSecond)
-	return *freeAt
+	c.core.EndPush(id)
+	c.advance()
+}
+
+func (c *cell) fetch(operation *core.Operation) {
+	chain, id := []*cell{c}, operation.ID
+	var fetched *version
+	for _, name := range operation.Cells {
+		if holder := c.run.cellsByName[name]; fetched == nil && holder.isAlive {
+			chain, fetched = []*cell{holder, c}, holder.findVersion(id, operation.Content)
+		}
+	}
+	c.transfer(operation, chain, fetched, func(_ int64, isComplete bool) core.Result {
+		if !isComplete {
+			return core.Result{Status: core.StatusLost}
+		}
+		c.disk[id] = append(c.disk[id], fetched)
+		return core.Result{}
+	})
+}
+
+// transfer sends what the cells of chain lack of sent, which may be nil, and completes the
+// operation with the result of finish. byteCount is what has passed the first hop.
+func (c *cell) transfer(operation *core.Operation, chain []*cell, sent *version, finish func(byteCount int64, isComplete bool) core.Result) {
+	if sent == nil || len(chain) == 1 {
+		c.completeOperation(operation, finish(0, false))
+		return
+	}
+	hopBytes, owner := make([]int64, len(chain)-1), c.core
+	for index, member := range chain {
+		member.flowCount++
+		if index > 0 {
+			hopBytes[index-1] = member.countMissingBytes(operation.ID, sent)
+		}
+	}
+	f := &flow{cells: chain, priority: peer.ComputePriority(operation.Purpose, operation.Task.GetMove().GetAttempt()), isPeriodic: operation.Purpose == core.PurposePeriodic}
+	f.end = func(isComplete bool) {
+		for _, member := range chain {
+			member.flowCount--
+		}
+		delete(c.flows, operation)
+		result := finish(max(0, hopBytes[0]-int64(f.remainingBytes*f.uses[0].weight)), isComplete)
+		if c.core == owner {
+			c.completeOperation(operation, result)
+		}
+	}
+	c.flows[operation] = f
+	c.run.network.startFlow(f, hopBytes)
 }

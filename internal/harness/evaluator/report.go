@@ -29,6 +29,7 @@ type Report struct {
 	Goodput       float64   `json:"goodput"`
 	GreedyGoodput float64   `json:"greedy_goodput"`
 	BudgetUse     BudgetUse `json:"budget_use"`
+	LostWork      LostWork  `json:"lost_work"`
 
 	TaskCount     int            `json:"task_count"`
 	FirstOutcomes map[string]int `json:"first_outcomes"`
@@ -118,6 +119,7 @@ func (g groupMeans) getShares() map[string]float64 {
 
 type statistics struct {
 	Report
+	losses lossStatistics
 	// waitingCount counts the unfinished tasks without an instance that need no approval.
 	waitingCount int
 	// windowStarts holds, by task id, the starts of the reserved windows that are not yet kept or broken.
@@ -140,7 +142,7 @@ type statistics struct {
 
 func newStatistics() *statistics {
 	return &statistics{
-		Report: Report{FirstOutcomes: map[string]int{}}, windowStarts: map[uint64][]int64{},
+		Report: Report{FirstOutcomes: map[string]int{}}, windowStarts: map[uint64][]int64{}, losses: lossStatistics{unrecovered: map[uint64]*victim{}},
 		windowTimes: map[time.Duration]time.Duration{}, firstDecisions: map[uint64]quality.Task{},
 		byPriority: groupMeans{}, bySize: groupMeans{}, byTenant: groupMeans{}, tenantTaskCounts: map[string]int{},
 	}
@@ -155,6 +157,7 @@ func countWaiting(task *ledgerpb.Task) int {
 
 // observeTask counts the replacement of old, which may be nil, by task.
 func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
+	s.losses.observeTask(task)
 	decision := task.Decision
 	isDeferred := decision.Outcome == umbrav1.Outcome_OUTCOME_DEFERRED
 	s.waitingCount += countWaiting(task) - countWaiting(old)

@@ -5,7 +5,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
 	"github.com/kobalt-orbital/umbra/internal/scenario"
-	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
@@ -15,15 +14,13 @@ const cellStorageBytes = 1 << 50
 // addCell registers the cell with the given index, and starts its telemetry.
 func (r *run) addCell(index int) {
 	platformIndex := index / r.fleet.CellsPerPlatform
-	added := &cell{run: r, index: index, platformIndex: platformIndex, name: r.fleet.FormatCellName(index), savedWork: map[uint64]int64{}}
-	added.core = core.NewCell(core.Config{Name: added.name}, added)
+	added := &cell{
+		run: r, index: index, platformIndex: platformIndex, name: r.fleet.FormatCellName(index),
+		disk: map[uint64][]*version{}, instances: map[uint64]*version{}, flows: map[*core.Operation]*flow{},
+	}
 	r.cells = append(r.cells, added)
 	r.cellsByName[added.name] = added
-	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
-		Cell: added.name, Platform: scenario.FormatPlatformName(platformIndex),
-		Agent: &ledgerpb.Agent{DiskId: 1, BootId: 1, StorageBytes: cellStorageBytes},
-	}}})
-	added.deliverUpdate(schedule.MakeFullUpdate(r.state.Cell(added.name), r.state.Sequence()))
+	added.start()
 	r.publishRepeatedly(added)
 }
 
@@ -58,8 +55,7 @@ func (r *run) publish(cell *cell) {
 	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{publication}}}})
 }
 
-func (r *run) setDegraded(name string, isDegraded bool) {
-	cell := r.cellsByName[name]
+func (r *run) setDegraded(cell *cell, isDegraded bool) {
 	cell.isDegraded = isDegraded
 	r.publish(cell)
 }

@@ -1,0 +1,108 @@
+package evaluator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/scenario"
+	"github.com/kobalt-orbital/umbra/internal/shard/schedule"
+)
+
+// start runs a new agent on the cell's disk.
+func (c *cell) start() {
+	r := c.run
+	c.isAlive = true
+	c.bootID++
+	c.core = core.NewCell(core.Config{Name: c.name, StoredObjects: slices.Sorted(maps.Keys(c.disk))}, c)
+	platform := scenario.FormatPlatformName(c.platformIndex)
+	r.execute(&ledgerpb.Command{Kind: &ledgerpb.Command_Register{Register: &ledgerpb.Registration{
+		Cell: c.name, Platform: platform,
+		Agent: &ledgerpb.Agent{DiskId: c.diskID, BootId: c.bootID, StorageBytes: cellStorageBytes, SupportsRecoveryPoints: true},
+	}}})
+	update := schedule.MakeFullUpdate(r.state.Cell(c.name), r.state.Sequence())
+	update.Flags = r.flags.MakeFlags(platform)
+	c.deliverUpdate(update)
+}
+
+// kill ends the cell's agent, its jobs and its transfers.
+func (c *cell) kill(erasesDisk bool) {
+	c.isAlive, c.draw = false, core.Draw{}
+	clear(c.instances)
+	c.run.network.abortFlows(func(f *flow) bool { return slices.Contains(f.cells, c) })
+	if erasesDisk {
+		c.diskID++
+		clear(c.disk)
+	}
+}
+
+func (c *cell) restart() {
+	if !c.isAlive {
+		c.start()
+	}
+}
+
+// listStatefulJobs returns the started tasks with state on the cell.
+func (c *cell) listStatefulJobs() (tasks []*ledgerpb.Task) {
+	for task := range c.run.state.Cell(c.name).Tasks() {
+		if ledger.IsStarted(task) && task.Cell == c.name && task.Spec.StateBytes > 0 {
+			tasks = append(tasks, task)
+		}
+	}
+	return tasks
+}
+
+// injectFault kills or wipes a cell or a platform. It ignores every other fault.
+func (r *run) injectFault(fault *scenario.Fault) {
+	first, end, err := r.fleet.ParseTarget(fault.Target)
+	isWipe := fault.Action == scenario.ActionWipe
+	if err != nil || fault.AtStep != "" || !isWipe && fault.Action != scenario.ActionKill {
+		r.statistics.ignoredFaultCount++
+		return
+	}
+	kind := scenario.FailureDestroy
+	if end-first > 1 && (isWipe || fault.ForSeconds == nil) {
+		kind = scenario.FailurePlatform
+	} else if !isWipe && fault.ForSeconds != nil {
+		kind = scenario.FailureReset
+	}
+	for _, c := range r.cells[first:end] {
+		if !c.isAlive {
+			continue
+		}
+		r.statistics.losses.addVictims(r.now, kind, c.listStatefulJobs())
+		c.kill(isWipe)
+		if fault.ForSeconds != nil {
+			r.events.Push(r.now+toMilliseconds(*fault.ForSeconds), c.restart)
+		} else if isWipe {
+			r.events.Push(r.now, c.restart)
+		}
+	}
+}
+
+// degradeCell has the cell report that it is failing, and destroys it when the event says.
+func (r *run) degradeCell(event *scenario.Degrade) {
+	c := r.cellsByName[event.Cell]
+	jobCount, backplane := len(c.listStatefulJobs()), &r.network.backplanes[c.platformIndex]
+	r.network.moveBytes()
+	startedAt, earlierBytes := r.now, c.sendLink.byteCount
+	r.setDegraded(c, true)
+	if event.FailAfterSeconds == nil {
+		return
+	}
+	r.events.Push(r.now+toMilliseconds(*event.FailAfterSeconds), func() {
+		if !c.isDegraded || !c.isAlive {
+			return
+		}
+		r.network.moveBytes()
+		victims, losses := c.listStatefulJobs(), &r.statistics.losses
+		if len(victims) > 0 {
+			losses.warningLinkUse.add((c.sendLink.byteCount-earlierBytes)/(backplane.capacity*float64(max(1, r.now-startedAt))), 1)
+		}
+		losses.addVictims(r.now, scenario.FailureWarn, victims)
+		losses.departedCount += max(0, jobCount-len(victims))
+		c.kill(true)
+	})
+}

@@ -1,0 +1,193 @@
+package evaluator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/agent/core"
+	"github.com/kobalt-orbital/umbra/internal/checkpoint"
+)
+
+// link is a rate that transfers share: a backplane, or a cell's limiter for sending or receiving.
+type link struct {
+	// capacity and free are in bytes per millisecond. demand sums the weights of the flows being filled.
+	capacity, free, demand float64
+	// byteCount is what the link has carried.
+	byteCount float64
+}
+
+// flow is a transfer along a chain of cells, whose hops progress together.
+type flow struct {
+	// cells begins with the sender.
+	cells      []*cell
+	priority   checkpoint.Priority
+	isPeriodic bool
+	uses       []linkUse
+	// remainingBytes and rate are those of the largest hop.
+	remainingBytes, rate float64
+	isLimited            bool
+	// end is called once, with whether every byte has arrived.
+	end func(isComplete bool)
+}
+
+// linkUse says that a link carries weight bytes for each byte of a flow.
+type linkUse struct {
+	*link
+	weight float64
+}
+
+// network is a fluid model of the transfers. A lower priority value takes its rate
+// first, and flows of one priority share the links max-min fairly.
+type network struct {
+	run        *run
+	backplanes []link
+	// flows is in order of priority.
+	flows     []*flow
+	updatedAt int64
+	// dueAt is the time of the next update.
+	dueAt int64
+}
+
+// startFlow sends hopBytes[i] from cells[i] to cells[i+1].
+func (n *network) startFlow(f *flow, hopBytes []int64) {
+	f.remainingBytes = float64(max(1, slices.Max(hopBytes)))
+	for index, byteCount := range hopBytes {
+		sender, receiver := f.cells[index], f.cells[index+1]
+		weight := float64(max(1, byteCount)) / f.remainingBytes
+		f.uses = append(f.uses, linkUse{&sender.sendLink, weight}, linkUse{&receiver.receiveLink, weight}, linkUse{&n.backplanes[sender.platformIndex], weight})
+		if receiver.platformIndex != sender.platformIndex {
+			f.uses = append(f.uses, linkUse{&n.backplanes[receiver.platformIndex], weight})
+		}
+	}
+	index, _ := slices.BinarySearchFunc(n.flows, f, func(a, b *flow) int { return cmp.Or(cmp.Compare(a.priority, b.priority), -1) })
+	n.flows = slices.Insert(n.flows, index, f)
+	n.scheduleUpdate(n.run.now)
+}
+
+// abortFlows ends the flows that isAborted selects.
+func (n *network) abortFlows(isAborted func(*flow) bool) {
+	n.moveBytes()
+	n.removeFlows(isAborted, false)
+	n.scheduleUpdate(n.run.now)
+}
+
+func (n *network) removeFlows(isRemoved func(*flow) bool, isComplete bool) {
+	n.flows = slices.DeleteFunc(n.flows, func(f *flow) bool {
+		if !isRemoved(f) {
+			return false
+		}
+		n.run.events.Push(n.run.now, func() { f.end(isComplete) })
+		for _, c := range f.cells[1:] {
+			c.incomingRate = max(0, c.incomingRate-f.getIncomingRate(c))
+		}
+		return true
+	})
+}
+
+func (f *flow) getIncomingRate(c *cell) float64 {
+	return f.rate * f.uses[slices.IndexFunc(f.uses, func(use linkUse) bool { return use.link == &c.receiveLink })].weight
+}
+
+func (n *network) scheduleUpdate(time int64) {
+	if time >= n.dueAt {
+		return
+	}
+	n.dueAt = time
+	n.run.events.Push(time, func() {
+		if n.dueAt == time {
+			n.update()
+		}
+	})
+}
+
+// moveBytes advances the flows to the present.
+func (n *network) moveBytes() {
+	elapsed := float64(n.run.now - n.updatedAt)
+	n.updatedAt = n.run.now
+	for _, f := range n.flows {
+		byteCount := min(f.remainingBytes, f.rate*elapsed)
+		f.remainingBytes -= byteCount
+		for _, use := range f.uses {
+			use.byteCount += use.weight * byteCount
+		}
+	}
+}
+
+// update ends the flows that are complete, and divides the links among the others.
+func (n *network) update() {
+	n.dueAt = math.MaxInt64
+	n.moveBytes()
+	n.removeFlows(func(f *flow) bool { return f.remainingBytes < 0.5 }, true)
+	for _, f := range n.flows {
+		f.rate = 0
+		f.isLimited = f.isPeriodic && slices.ContainsFunc(f.cells, func(c *cell) bool { return c.core.IsPlatformEvacuating() })
+		for _, use := range f.uses {
+			use.free = use.capacity
+		}
+		for _, c := range f.cells[1:] {
+			c.incomingRate = 0
+		}
+	}
+	for start, end := 0, 0; start < len(n.flows); start = end {
+		for end < len(n.flows) && n.flows[end].priority == n.flows[start].priority {
+			end++
+		}
+		for raiseRates(n.flows[start:end]) {
+		}
+	}
+	firstEnd := math.Inf(1)
+	for _, f := range n.flows {
+		firstEnd = min(firstEnd, f.remainingBytes/f.rate)
+		for _, c := range f.cells[1:] {
+			c.incomingRate += f.getIncomingRate(c)
+		}
+	}
+	if firstEnd < math.MaxInt32 {
+		n.scheduleUpdate(n.run.now + int64(math.Ceil(firstEnd)))
+	}
+}
+
+// raiseRates raises the flows that no link limits yet by the same amount, until another link is full. It reports whether there were any.
+func raiseRates(flows []*flow) bool {
+	visitUses := func(visit func(f *flow, use linkUse)) {
+		for _, f := range flows {
+			if !f.isLimited {
+				for _, use := range f.uses {
+					visit(f, use)
+				}
+			}
+		}
+	}
+	step := math.Inf(1)
+	visitUses(func(_ *flow, use linkUse) { use.demand = 0 })
+	visitUses(func(_ *flow, use linkUse) { use.demand += use.weight })
+	visitUses(func(_ *flow, use linkUse) { step = min(step, max(0, use.free)/use.demand) })
+	for _, f := range flows {
+		if !f.isLimited {
+			f.rate += step
+		}
+	}
+	visitUses(func(_ *flow, use linkUse) { use.free -= step * use.weight })
+	visitUses(func(f *flow, use linkUse) { f.isLimited = f.isLimited || use.free <= use.capacity*1e-9 })
+	return !math.IsInf(step, 1)
+}
+
+// setRates gives the cell's limiters the rates of draw.
+func (c *cell) setRates(draw core.Draw) {
+	sendRate, receiveRate := float64(draw.SendRate)/1000, float64(draw.ReceiveRate)/1000
+	if c.flowCount > 0 && (sendRate != c.sendLink.capacity || receiveRate != c.receiveLink.capacity) {
+		c.run.network.scheduleUpdate(c.run.now)
+	}
+	c.sendLink.capacity, c.receiveLink.capacity = sendRate, receiveRate
+}
+
+// computeBackplaneUse returns the share of all backplanes' capacity that the transfers have used so far.
+func (n *network) computeBackplaneUse() float64 {
+	n.moveBytes()
+	var use mean
+	for _, backplane := range n.backplanes {
+		use.add(backplane.byteCount/(backplane.capacity*float64(max(1, n.run.now-startTime))), 1)
+	}
+	return use.getValue()
+}
