@@ -276,6 +276,8 @@ func selectSilenceTimeout(method string, request any, quickTimeout time.Duration
 	switch {
 	case strings.Contains(method, "/List") || method == umbrav1.ClusterService_GetCluster_FullMethodName:
 		return bulkSilenceTimeout
+	case method == umbrav1.TaskService_SubmitTaskArray_FullMethodName || method == umbrav1.TaskService_CancelTasks_FullMethodName:
+		return administrationSilenceTimeout + uploadTime
 	case strings.HasPrefix(method, "/umbra.v1.TaskService/") || strings.HasPrefix(method, "/umbra.v1.FleetService/"):
 		return quickTimeout + uploadTime
 	case method == umbrav1.TelemetryService_PublishTelemetry_FullMethodName:

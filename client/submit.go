@@ -30,16 +30,35 @@ type SubmitResult struct {
 }
 
 // SubmitMany submits requests in concurrent batches for each shard, and returns one result for
-// each, in order. It retries as Submit does. If a whole batch fails, it stops
-// and returns that error, which is also the result of each request without an answer.
+// each, in order. A request follows those that it depends on. It retries as Submit does. After a cycle
+// or a failed batch, it stops and returns that error, which is also the result of each request without an answer.
 func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskRequest) ([]SubmitResult, error) {
 	results := make([]SubmitResult, len(requests))
-	if len(requests) > maxBatchRequests {
+	independent, dependent, err := orderRequests(requests)
+	if err == nil {
+		err = c.submitConcurrently(ctx, requests, independent, results)
+	}
+	for indexes := range splitIntoBatches(requests, dependent) {
+		if err == nil {
+			err = c.submitBatch(ctx, requests, indexes, results)
+		}
+	}
+	for index, result := range results {
+		if result == (SubmitResult{}) {
+			results[index].Err = err
+		}
+	}
+	return results, err
+}
+
+// submitConcurrently fills results at indexes.
+func (c *Client) submitConcurrently(ctx context.Context, requests []*umbrav1.SubmitTaskRequest, indexes []int, results []SubmitResult) error {
+	if len(indexes) > maxBatchRequests {
 		c.fetchRoutes(ctx)
 	}
 	indexesByShard := map[uint32][]int{}
-	for index, request := range requests {
-		shard := c.findShard(request)
+	for _, index := range indexes {
+		shard := c.findShard(requests[index])
 		indexesByShard[shard] = append(indexesByShard[shard], index)
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -53,13 +72,7 @@ func (c *Client) SubmitMany(ctx context.Context, requests []*umbrav1.SubmitTaskR
 			return batches.Wait()
 		})
 	}
-	err := group.Wait()
-	for index, result := range results {
-		if result == (SubmitResult{}) {
-			results[index].Err = err
-		}
-	}
-	return results, err
+	return group.Wait()
 }
 
 // splitIntoBatches yields the part of indexes that each batch has.

@@ -160,3 +160,14 @@ func TestCostIsLinearInTheDependencies(t *testing.T) {
 	}
 	t.Logf("cost = %d without the edges, and %d with them", baseCost, cost)
 }
+
+// The producers' own deadlines are the latest of all, so by those alone they would run after an hour of other work.
+func TestProducersRunInTimeForTheFinalDeadline(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submitMany("other", 120, 1_800, 30_000, 7_200_000)
+	s.submitMany("tile", 3, 1_800, 30_000, 14_400_000, dependingOn())
+	s.submit("strip", 1_800, 30_000, 14_400_000, dependingOn(listRequestIDs("tile", 3)...))
+	s.submit("mosaic", 1_800, 30_000, 1_200_000, dependingOn("strip"))
+	s.advance(1_200_000)
+	s.expectStatus("mosaic", pb.Status_STATUS_SUCCEEDED)
+}

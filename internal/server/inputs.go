@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -27,12 +28,38 @@ type artifactPin struct {
 // pinInputs keeps the artifacts that submissions name until their deadlines. It fills in
 // each input's size, by which the planner reserves storage and staging time, or else the submission's error.
 func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Entry) {
-	pins := map[artifactName]*artifactPin{}
+	commands := make([]*ledgerpb.SubmitCommand, len(submissions))
+	for index, entry := range submissions {
+		commands[index] = entry.Command
+	}
+	pins := s.pinArtifacts(ctx, commands...)
 	for _, entry := range submissions {
-		for _, input := range entry.Command.Spec.Inputs {
-			name := artifactName{entry.Command.Tenant, input.Artifact}
+		entry.Err = applyPins(entry.Command, pins)
+		if isMissingInput(entry.Err) {
+			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
+		}
+	}
+}
+
+// listArtifactInputs yields the inputs of spec that are not the outputs of a task, which its shard keeps.
+func listArtifactInputs(spec *ledgerpb.Spec) iter.Seq[*ledgerpb.Input] {
+	return func(yield func(*ledgerpb.Input) bool) {
+		for _, input := range spec.Inputs {
+			if input.Task == "" && !yield(input) {
+				return
+			}
+		}
+	}
+}
+
+// pinArtifacts pins each artifact of commands once, until the latest of their deadlines.
+func (s *dataRelay) pinArtifacts(ctx context.Context, commands ...*ledgerpb.SubmitCommand) map[artifactName]*artifactPin {
+	pins := map[artifactName]*artifactPin{}
+	for _, submit := range commands {
+		for input := range listArtifactInputs(submit.Spec) {
+			name := artifactName{submit.Tenant, input.Artifact}
 			pins[name] = cmp.Or(pins[name], &artifactPin{})
-			pins[name].until = max(pins[name].until, entry.Command.Spec.Deadline)
+			pins[name].until = max(pins[name].until, submit.Spec.Deadline)
 		}
 	}
 	var calls errgroup.Group
@@ -50,17 +77,18 @@ func (s *dataRelay) pinInputs(ctx context.Context, submissions []*submission.Ent
 		})
 	}
 	_ = calls.Wait() // Each pin holds its own error.
-	for _, entry := range submissions {
-		for _, input := range entry.Command.Spec.Inputs {
-			pin := pins[artifactName{entry.Command.Tenant, input.Artifact}]
-			describeArtifact(input, pin.artifact)
-			entry.Err = cmp.Or(entry.Err, pin.err)
-			entry.Command.SubmissionDeadline = min(cmp.Or(entry.Command.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
-		}
-		if isMissingInput(entry.Err) {
-			entry.Err = s.copyInputSizes(ctx, entry.Command, newInputError(entry.Err))
-		}
+	return pins
+}
+
+// applyPins fills in the inputs and the submission deadline of submit, and returns the first error of its pins.
+func applyPins(submit *ledgerpb.SubmitCommand, pins map[artifactName]*artifactPin) (err error) {
+	for input := range listArtifactInputs(submit.Spec) {
+		pin := pins[artifactName{submit.Tenant, input.Artifact}]
+		describeArtifact(input, pin.artifact)
+		err = cmp.Or(err, pin.err)
+		submit.SubmissionDeadline = min(cmp.Or(submit.SubmissionDeadline, pin.submissionDeadline), pin.submissionDeadline)
 	}
+	return err
 }
 
 // describeArtifact fills in what input takes from its artifact, which may be nil.
@@ -88,7 +116,7 @@ func (s *dataRelay) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitC
 		return err
 	}
 	for index, stored := range result.Tasks[0].Spec.Inputs {
-		if index < len(submit.Spec.Inputs) {
+		if index < len(submit.Spec.Inputs) && stored.Task == "" {
 			submit.Spec.Inputs[index].SizeBytes, submit.Spec.Inputs[index].Form = stored.SizeBytes, stored.Form
 		}
 	}
@@ -97,7 +125,7 @@ func (s *dataRelay) copyInputSizes(ctx context.Context, submit *ledgerpb.SubmitC
 
 // measureInputs is pinInputs for a dry run.
 func (s *dataRelay) measureInputs(ctx context.Context, tenant string, spec *ledgerpb.Spec) error {
-	for _, input := range spec.Inputs {
+	for input := range listArtifactInputs(spec) {
 		object, err := s.findCompleteArtifact(ctx, &shardpb.ArtifactKey{Tenant: tenant, Name: input.Artifact})
 		if isMissingInput(err) {
 			return newInputError(err)

@@ -54,7 +54,7 @@ func (s *dataRelay) scanInputs(ctx context.Context, tenant string) (*inputUsage,
 			defer mutex.Unlock()
 			usage.settledTime = min(usage.settledTime, page.Time-pinClockMargin)
 			for _, task := range page.Tasks {
-				for _, input := range task.Spec.Inputs {
+				for input := range listArtifactInputs(task.Spec) {
 					name := artifactName{task.Tenant, input.Artifact}
 					usage.deadlines[name] = max(usage.deadlines[name], task.Spec.Deadline)
 				}

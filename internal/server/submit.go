@@ -26,10 +26,8 @@ const (
 	streamWindow = maxBatchRequests
 )
 
-func ignoreFinished([]*submission.Entry) {}
-
 func (s *taskService) SubmitTask(ctx context.Context, request *umbrav1.SubmitTaskRequest) (*umbrav1.SubmitTaskResponse, error) {
-	decided := &s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{request}, ignoreFinished)[0]
+	decided := &s.decideRequests(ctx, []*umbrav1.SubmitTaskRequest{request}, submission.IgnoreFinished)[0]
 	if decided.Err != nil {
 		return nil, decided.Err
 	}
@@ -45,7 +43,7 @@ func (s *taskService) SubmitTaskBatch(ctx context.Context, batch *umbrav1.Submit
 	account, unchargedCount := getCaller(ctx).getAccount(), int64(max(1, len(batch.Requests))-assumedBatchRequests)
 	s.submissionPool.Adjust(account, unchargedCount)
 	defer s.submissionPool.Release(account, unchargedCount)
-	submissions := s.decideRequests(ctx, batch.Requests, ignoreFinished)
+	submissions := s.decideRequests(ctx, batch.Requests, submission.IgnoreFinished)
 	if len(submissions) > 0 && submissions[0].Err == nil {
 		s.setRoutingHint(ctx, &submissions[0])
 	}
@@ -127,7 +125,7 @@ func (s *taskService) receiveBatches(ctx context.Context, stream umbrav1.TaskSer
 			defer s.callsInFlight.Add(-1)
 			if answer != nil {
 				defer s.submissionPool.Release(account, int64(len(batch.Requests)))
-				answer <- s.newOrderedResponse(s.decideRequests(ctx, batch.Requests, ignoreFinished))
+				answer <- s.newOrderedResponse(s.decideRequests(ctx, batch.Requests, submission.IgnoreFinished))
 				return
 			}
 			s.decideRequests(ctx, batch.Requests, func(finished []*submission.Entry) {
@@ -174,13 +172,15 @@ func (s *taskService) decideRequests(ctx context.Context, requests []*umbrav1.Su
 	origin := getCaller(ctx)
 	submissions := make([]submission.Entry, len(requests))
 	valid := make([]*submission.Entry, 0, len(requests))
-	var withInputs []*submission.Entry
+	var withInputs, grouped []*submission.Entry
 	for index, request := range requests {
 		entry := &submissions[index]
 		entry.Index = index
 		switch entry.Command, entry.Err = s.newSubmitCommand(origin, request); {
 		case entry.Err != nil:
 			finish([]*submission.Entry{entry})
+		case entry.Command.Spec.Pipeline != nil:
+			grouped = append(grouped, entry)
 		case len(entry.Command.Spec.Inputs) == 0:
 			valid = append(valid, entry)
 		default:
@@ -191,6 +191,14 @@ func (s *taskService) decideRequests(ctx context.Context, requests []*umbrav1.Su
 		var pinning sync.WaitGroup
 		defer pinning.Wait()
 		pinning.Go(func() { s.submitWithInputs(ctx, withInputs, finish) })
+	}
+	if len(grouped) > 0 {
+		var grouping sync.WaitGroup
+		defer grouping.Wait()
+		grouping.Go(func() {
+			s.pinInputs(ctx, grouped)
+			s.submissions.SubmitGroups(ctx, grouped, finish)
+		})
 	}
 	s.submissions.SubmitToHomes(ctx, valid, finish)
 	return submissions
@@ -219,8 +227,8 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	if err != nil {
 		return nil, err
 	}
-	if !s.isUpgraded() && ledger.GetRequiredProtocol(spec) > 0 {
-		return nil, newUpgradeError("an image, a secret or another task's outputs")
+	if !s.isUpgraded() && (ledger.GetRequiredProtocol(spec) > 0 || spec.Pipeline != nil || spec.Array != nil) {
+		return nil, newUpgradeError("an image, a secret, a group or an array")
 	}
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
 	return submit, submission.SealEnvironment(s.loadView(), submit)

@@ -1,6 +1,11 @@
 // Package toposort orders the nodes of a dependency graph in linear time.
 package toposort
 
+import (
+	"strconv"
+	"strings"
+)
+
 // Sort returns the nodes below nodeCount, each after its dependencies and otherwise in
 // ascending order. If the graph has a cycle, it returns only the nodes of one, each depending on the next.
 func Sort(nodeCount int, listDependencies func(node int) []int) (order, cycle []int) {
@@ -41,4 +46,17 @@ func Sort(nodeCount int, listDependencies func(node int) []int) (order, cycle []
 		}
 	}
 	return order, nil
+}
+
+// DescribeCycle returns a message that names the first nodes of a cycle that Sort returned.
+func DescribeCycle(cycle []int, getName func(node int) string) string {
+	const maxNameCount = 10
+	var names []string
+	for _, node := range cycle[:min(len(cycle), maxNameCount)] {
+		names = append(names, strconv.Quote(getName(node)))
+	}
+	if len(cycle) > maxNameCount {
+		names = append(names, "...")
+	}
+	return "the dependencies form a cycle: " + strings.Join(append(names, names[0]), " -> ")
 }

@@ -98,7 +98,13 @@ func (d *Driver) buildSandboxSpec(job driver.Job) sandbox.Spec {
 		jobapi.InputDirectoryVariable: sandboxInputDirectory,
 		jobapi.SocketVariable:         sandbox.SocketPath,
 		jobapi.EpochVariable:          strconv.FormatUint(job.Task.Epoch, 10),
+		// No variable can hold a NUL, which a request ID may have.
+		jobapi.TaskIDVariable: strings.ReplaceAll(job.Task.RequestId, "\x00", "%00"),
 	})
+	if element := spec.Array; element != nil {
+		variables[jobapi.ArrayIndexVariable] = fmt.Sprint(element.Index)
+		variables[jobapi.ArraySizeVariable] = fmt.Sprint(element.Size)
+	}
 	var environment []string
 	for _, name := range slices.Sorted(maps.Keys(variables)) {
 		environment = append(environment, name+"="+variables[name])

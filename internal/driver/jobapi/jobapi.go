@@ -29,6 +29,9 @@ const (
 	StateDirectoryVariable = "UMBRA_STATE_DIR"
 	InputDirectoryVariable = "UMBRA_INPUT_DIR"
 	EpochVariable          = "UMBRA_EPOCH"
+	TaskIDVariable         = "UMBRA_TASK_ID"
+	ArrayIndexVariable     = "UMBRA_ARRAY_INDEX"
+	ArraySizeVariable      = "UMBRA_ARRAY_SIZE"
 )
 
 // The request paths.

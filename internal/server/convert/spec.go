@@ -53,9 +53,8 @@ func ToLedgerSpec(spec *umbrav1.TaskSpec) (*ledgerpb.Spec, error) {
 		Cells:            c.checkNames("spec.cells", spec.Cells),
 		Labels:           c.checkLabels("spec.labels", spec.Labels),
 	}
-	if spec.Priority < 0 || spec.Priority > umbrav1.Priority_PRIORITY_CRITICAL {
-		c.Fail("spec.priority", "is %d, expected batch, standard or critical", spec.Priority)
-	}
+	c.checkPriority("spec.priority", spec.Priority)
+	c.convertPipeline(spec, converted)
 	c.convertPower(spec, converted)
 	c.convertTimes(spec, converted)
 	c.convertDriver(spec, converted)
@@ -118,7 +117,7 @@ func (c *Checker) convertDriver(spec *umbrav1.TaskSpec, converted *ledgerpb.Spec
 			converted.Inputs = append(converted.Inputs, &ledgerpb.Input{Artifact: spec.Image, Form: ledgerpb.InputForm_INPUT_FORM_IMAGE})
 		}
 		converted.OutputPaths = c.convertOutputPaths(spec.OutputPaths)
-		if size := proto.Size(spec); size > maxSpecBytes {
+		if size := proto.Size(spec) - measureDependencies(spec); size > maxSpecBytes {
 			c.Fail("spec", "has %d bytes, and the limit is %d; upload large data as an input", size, maxSpecBytes)
 		}
 	default:
@@ -146,24 +145,6 @@ func (c *Checker) checkExec(exec *umbrav1.ExecJob) *umbrav1.ExecJob {
 	}
 	// A copy drops unknown fields, which would make an identical retry differ.
 	return &umbrav1.ExecJob{Command: exec.Command, Env: exec.Env, Secrets: exec.Secrets}
-}
-
-func (c *Checker) convertInputs(inputs []*umbrav1.Input) []*ledgerpb.Input {
-	if c.CheckCount("spec.inputs", len(inputs), maxListEntries); c.err != nil {
-		return nil
-	}
-	var converted []*ledgerpb.Input
-	for _, input := range inputs {
-		c.CheckIdentifier("spec.inputs.artifact", input.Artifact)
-		inputPath := c.cleanPath("spec.inputs.path", cmp.Or(input.Path, input.Artifact))
-		for _, earlier := range converted {
-			if strings.HasPrefix(earlier.Path+"/", inputPath+"/") || strings.HasPrefix(inputPath, earlier.Path+"/") {
-				c.Fail("spec.inputs.path", "%q overlaps %q", inputPath, earlier.Path)
-			}
-		}
-		converted = append(converted, &ledgerpb.Input{Artifact: input.Artifact, Path: inputPath})
-	}
-	return converted
 }
 
 func (c *Checker) convertOutputPaths(paths []string) []string {
@@ -226,6 +207,9 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		MaxAttempts:        int32(spec.MaxAttempts),
 		CheckpointMode:     spec.CheckpointMode,
 		StopSignal:         spec.StopSignal,
+		Group:              spec.Pipeline.GetGroup(),
+		DependsOn:          spec.Pipeline.GetDependsOn(),
+		Array:              spec.Array,
 		StopGracePeriod:    toDuration(spec.StopGracePeriod),
 		ForbidSuspension:   spec.ForbidSuspension,
 	}
@@ -237,7 +221,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 			converted.Image = input.Artifact
 			continue
 		}
-		converted.Inputs = append(converted.Inputs, &umbrav1.Input{Artifact: input.Artifact, Path: input.Path})
+		converted.Inputs = append(converted.Inputs, &umbrav1.Input{Artifact: input.Artifact, Task: input.Task, Path: input.Path})
 	}
 	if spec.Exec != nil {
 		converted.Driver = &umbrav1.TaskSpec_Exec{Exec: spec.Exec}

@@ -65,6 +65,8 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(ledger.GetCheckpointPeriod(task)),
 		CheckpointMode:     ledger.GetCheckpointMode(task.Spec),
+		NeededBy:           ToTimestamp(task.NeededBy),
+		RequeueCount:       task.RequeueCount,
 		MoveCount:          task.MoveCount,
 		FailedAttempts:     task.FailedAttempts,
 		ExitCode:           task.ExitCode,
@@ -149,9 +151,10 @@ func ToStoreFilter(filter *umbrav1.TaskFilter, tenant string) (*storepb.TaskFilt
 	converted := &storepb.TaskFilter{
 		Tenant: tenant, Outcomes: filter.GetOutcomes(), Cell: filter.GetCell(),
 		Labels: c.checkLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
-		RequestIdPrefix: filter.GetRequestIdPrefix(),
+		RequestIdPrefix: filter.GetRequestIdPrefix(), Group: filter.GetGroup(),
 	}
 	c.CheckLength("filter.request_id_prefix", converted.RequestIdPrefix, MaxIdentifierBytes)
+	c.CheckLength("filter.group", converted.Group, MaxIdentifierBytes)
 	c.CheckLength("filter.cell", converted.Cell, MaxIdentifierBytes)
 	c.CheckCount("filter.outcomes", len(converted.Outcomes), maxListEntries)
 	c.CheckCount("filter.states", len(filter.GetStates()), maxListEntries)

@@ -38,6 +38,7 @@ var (
 		ledgerpb.Refusal_REFUSAL_POINTER_UNCERTAIN:   codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_PIN_EXPIRED:         codes.Unavailable,
 		ledgerpb.Refusal_REFUSAL_WRONG_PUBLISHER:     codes.PermissionDenied,
+		ledgerpb.Refusal_REFUSAL_UNKNOWN_DEPENDENCY:  codes.InvalidArgument,
 		ledgerpb.Refusal_REFUSAL_EXHAUSTED:           codes.ResourceExhausted,
 	}
 )

@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 )
-
-// maxDeadlineExtension is by how much a task's deadline may exceed its pointer'r.
-// The store keeps a pointer for longer than that beyond its deadline.
-const maxDeadlineExtension = 24 * time.Hour
 
 // IsPointer reports whether task, which may be nil, only names the shard that owns its request ID.
 func IsPointer(task *ledgerpb.Task) bool { return task.GetStatus() == ledgerpb.Status_STATUS_FORWARDED }
@@ -108,7 +104,11 @@ func (r *Router) resolveConflict(ctx context.Context, shard uint32, submit *ledg
 		return nil, cmp.Or(err, conflict)
 	}
 	pointer := atHome.Tasks[0]
-	if slices.Contains(ListEligibleShards(current, submit.Spec), pointer.OwnerShard) && submit.Spec.Deadline <= pointer.Spec.Deadline+maxDeadlineExtension.Milliseconds() {
+	eligible := ListEligibleShards(current, submit.Spec)
+	if submit.GroupOwner != nil {
+		eligible = []uint32{*submit.GroupOwner}
+	}
+	if slices.Contains(eligible, pointer.OwnerShard) && ledger.CoversDeadline(pointer, submit.Spec.Deadline) {
 		return pointer, nil
 	}
 	atOwner, err := r.Shards.Query(ctx, pointer.OwnerShard, query)

@@ -31,6 +31,7 @@ type Router struct {
 	ForEach   func(count uint32, visit func(index uint32) error) error
 
 	shardHealth [directory.MaxShards]shardHealth
+	groups      groupCache
 }
 
 // Entry is one request on its way to a decision.
@@ -47,6 +48,9 @@ type Entry struct {
 
 // FinishFunc gets submissions that have their task or their error. Calls may be concurrent.
 type FinishFunc func([]*Entry)
+
+// IgnoreFinished is the FinishFunc of a caller that waits for all of its submissions.
+func IgnoreFinished([]*Entry) {}
 
 // SubmitToHomes returns once each of submissions has been passed to finish.
 func (r *Router) SubmitToHomes(ctx context.Context, submissions []*Entry, finish FinishFunc) {
@@ -96,9 +100,8 @@ func (r *Router) decideBatch(ctx context.Context, current *directory.View, batch
 			r.recordResult(ctx, shard, entry, results[index])
 		}
 		switch {
-		case entry.Err == nil && IsPointer(entry.Task):
-			entry.Command = copyWithoutRoute(entry.Command)
-			entry.destination, entry.Command.HasOwner = directory.Homes{Current: entry.Task.OwnerShard, Previous: entry.Task.OwnerShard}, true
+		case entry.Err == nil && IsPointer(entry.Task) && entry.Command.GroupOwner == nil:
+			entry.followPointer()
 			forwarded = append(forwarded, entry)
 		case err == nil && results[index].Refusal == ledgerpb.Refusal_REFUSAL_STALE_ROUTE:
 			entry.Command = copyWithoutRoute(entry.Command)
@@ -123,10 +126,17 @@ func (r *Router) decideBatch(ctx context.Context, current *directory.View, batch
 	}
 }
 
+// followPointer directs the entry, whose task is a pointer, to the owner.
+func (e *Entry) followPointer() {
+	e.Command = copyWithoutRoute(e.Command)
+	e.Command.HasOwner = true
+	e.destination = directory.Homes{Current: e.Task.OwnerShard, Previous: e.Task.OwnerShard}
+}
+
 // copyWithoutRoute returns a new command, because the router may still hold submit.
 func copyWithoutRoute(submit *ledgerpb.SubmitCommand) *ledgerpb.SubmitCommand {
 	return &ledgerpb.SubmitCommand{Tenant: submit.Tenant, RequestId: submit.RequestId, Spec: submit.Spec,
-		SlotTableVersion: submit.SlotTableVersion, SubmissionDeadline: submit.SubmissionDeadline}
+		SlotTableVersion: submit.SlotTableVersion, SubmissionDeadline: submit.SubmissionDeadline, GroupOwner: submit.GroupOwner}
 }
 
 func (r *Router) executeAtDestination(ctx context.Context, current *directory.View, batch []*Entry) ([]*ledgerpb.Result, error) {

@@ -73,10 +73,14 @@ func (r *Router) IsAvailable(shard uint32) bool { return r.shardHealth[shard].is
 // pointer, and every retry follows that one.
 func (r *Router) routeSubmission(current *directory.View, submit *ledgerpb.SubmitCommand, home uint32) {
 	submit.SlotTableVersion = current.SlotTableVersion
-	if current.ShardCount == 1 {
+	if current.ShardCount == 1 && submit.GetGroupOwner() == home {
 		return
 	}
 	submit.MayHaveOtherOwner = true
+	if submit.GroupOwner != nil {
+		submit.ForwardTo = submit.GroupOwner
+		return
+	}
 	eligible := ListEligibleShards(current, submit.Spec)
 	if len(eligible) == 0 {
 		return

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/toposort"
+)
+
+// FormatArrayID returns the request ID of the task with the given index in an array.
+func FormatArrayID(requestID string, index uint32) string {
+	return requestID + "-" + strconv.FormatUint(uint64(index), 10)
+}
+
+// MakeArrayElement returns the request for one task of array, as SubmitTaskArray submits it.
+func MakeArrayElement(array *umbrav1.SubmitTaskArrayRequest, index uint32) *umbrav1.SubmitTaskRequest {
+	spec := proto.CloneOf(array.Spec)
+	spec.Group = cmp.Or(spec.Group, array.RequestId)
+	spec.Array = &umbrav1.ArrayElement{Index: index, Size: array.Size}
+	return &umbrav1.SubmitTaskRequest{Tenant: array.Tenant, RequestId: FormatArrayID(array.RequestId, index), Spec: spec}
+}
+
+// SubmitArray submits size tasks with one spec in one call, and returns their request IDs. Each job gets its index as UMBRA_ARRAY_INDEX.
+func (c *Client) SubmitArray(ctx context.Context, requestID string, spec *umbrav1.TaskSpec, size uint32) ([]string, *umbrav1.SubmitTaskArrayResponse, error) {
+	response, err := c.Tasks.SubmitTaskArray(ctx, &umbrav1.SubmitTaskArrayRequest{RequestId: requestID, Spec: spec, Size: size})
+	if err != nil {
+		return nil, nil, err
+	}
+	requestIDs := make([]string, size)
+	for index := range size {
+		requestIDs[index] = FormatArrayID(requestID, index)
+	}
+	return requestIDs, response, nil
+}
+
+// WaitMatching is WaitMany for the tasks that filter selects when it is called. Its error has the code NotFound if there is none.
+func (c *Client) WaitMatching(ctx context.Context, filter *umbrav1.TaskFilter, onChange func(*umbrav1.Task)) ([]*umbrav1.Task, error) {
+	var requestIDs []string
+	for task, err := range c.ListTasks(ctx, filter) {
+		if err != nil {
+			return nil, err
+		}
+		requestIDs = append(requestIDs, task.RequestId)
+	}
+	if len(requestIDs) == 0 {
+		return nil, status.Error(codes.NotFound, "no task matches the filter")
+	}
+	return c.WaitMany(ctx, filter.GetTenant(), requestIDs, onChange)
+}
+
+// orderRequests returns the indexes of the requests that depend on none of the others, and those of the rest, each after its dependencies.
+func orderRequests(requests []*umbrav1.SubmitTaskRequest) (independent, dependent []int, err error) {
+	type taskKey struct{ tenant, requestID string }
+	indexes, edges := map[taskKey]int{}, make([][]int, len(requests))
+	for index, request := range requests {
+		if request.Spec.GetGroup() != "" {
+			indexes[taskKey{request.Tenant, request.RequestId}] = index
+		}
+	}
+	for index, request := range requests {
+		requestIDs := slices.Clip(request.Spec.GetDependsOn())
+		for _, input := range request.Spec.GetInputs() {
+			requestIDs = append(requestIDs, input.GetTask())
+		}
+		for _, requestID := range requestIDs {
+			if dependency, found := indexes[taskKey{request.Tenant, requestID}]; found && requestID != "" {
+				edges[index] = append(edges[index], dependency)
+			}
+		}
+	}
+	order, cycle := toposort.Sort(len(requests), func(index int) []int { return edges[index] })
+	if cycle != nil {
+		return nil, nil, status.Error(codes.InvalidArgument, toposort.DescribeCycle(cycle, func(index int) string { return requests[index].RequestId }))
+	}
+	for _, index := range order {
+		if len(edges[index]) == 0 {
+			independent = append(independent, index)
+		} else {
+			dependent = append(dependent, index)
+		}
+	}
+	return independent, dependent, nil
+}

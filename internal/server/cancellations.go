@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/wait"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/server/convert"
+	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+const cancellationPollInterval = 20 * time.Millisecond
+
+// CancelTasks commits a cancellation on every shard, and waits until each has finished it. A shard does so without this server.
+func (s *taskService) CancelTasks(ctx context.Context, request *umbrav1.CancelTasksRequest) (*umbrav1.CancelTasksResponse, error) {
+	origin := getCaller(ctx)
+	tenant, err := origin.resolveTenant(request.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	cancellation, err := convert.ToLedgerCancellation(request, tenant)
+	if err != nil {
+		return nil, err
+	}
+	if !s.isUpgraded() {
+		return nil, newUpgradeError("CancelTasks")
+	}
+	callID := deriveCallID(ctx, tenant)
+	command := &ledgerpb.Command{
+		Audit:    origin.newAuditRecord(describeCancellation(cancellation)),
+		TaskCall: &ledgerpb.TaskCall{Tenant: origin.claims.Tenant, Id: callID},
+		Kind:     &ledgerpb.Command_CancelTasks{CancelTasks: &ledgerpb.CancelTasksCommand{CallId: callID, Cancellation: cancellation}},
+	}
+	results := make([]ledgerpb.Cancellation, s.loadView().ShardCount)
+	err = shardclient.ForEachShard(uint32(len(results)), func(shard uint32) error {
+		if _, err := s.shards.Execute(ctx, shard, command); err != nil {
+			return err
+		}
+		return s.awaitCancellation(ctx, shard, ledger.MakeCancellationKey(tenant, callID), &results[shard])
+	})
+	if err != nil {
+		return nil, err
+	}
+	response, startedAt := &umbrav1.CancelTasksResponse{}, results[0].StartedAt
+	for index := range results {
+		response.CancelledCount += results[index].CancelledCount
+		startedAt = min(startedAt, results[index].StartedAt)
+	}
+	response.StartedAt = convert.ToTimestamp(startedAt)
+	return response, nil
+}
+
+func describeCancellation(cancellation *ledgerpb.Cancellation) string {
+	return fmt.Sprintf("%q group=%q labels=%q prefix=%q", cancellation.Tenant, cancellation.Group, cancellation.Labels, cancellation.RequestIdPrefix)
+}
+
+// awaitCancellation reads the setting with key into result until it has finished. It may have expired if the call is a late retry.
+func (s *taskService) awaitCancellation(ctx context.Context, shard uint32, key string, result *ledgerpb.Cancellation) error {
+	for ctx.Err() == nil {
+		page, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Settings{Settings: key}})
+		if err != nil || len(page.Settings) == 0 {
+			return err
+		}
+		result.Reset()
+		if err := result.UnmarshalVT(page.Settings[0].Value); err != nil || result.FinishedAt != 0 {
+			return err
+		}
+		wait.Sleep(ctx, cancellationPollInterval)
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}

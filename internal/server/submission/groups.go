@@ -1,0 +1,203 @@
+package submission
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/kobalt-orbital/umbra/internal/base/toposort"
+	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+)
+
+// One shard decides a group. Its choice is itself a pointer, under a request ID that no client can use,
+// so it survives slot moves as any other does. Each member is still deduplicated by the home of its own request ID.
+
+// groupPrefix is as long as the longest request ID of a task.
+var groupPrefix = strings.Repeat("/", 256)
+
+const maxCachedGroups = 1 << 14
+
+type groupName struct{ tenant, name string }
+
+// groupCache holds the pointers of recent groups.
+type groupCache struct {
+	mutex    sync.Mutex
+	pointers map[groupName]*ledgerpb.Task
+}
+
+func (c *groupCache) get(group groupName) *ledgerpb.Task {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pointers[group]
+}
+
+func (c *groupCache) put(group groupName, pointer *ledgerpb.Task) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pointers == nil || len(c.pointers) >= maxCachedGroups {
+		c.pointers = map[groupName]*ledgerpb.Task{}
+	}
+	c.pointers[group] = pointer
+}
+
+// MakeGroupKey returns the key of the pointer to the shard that decides a tenant's group.
+func MakeGroupKey(tenant, group string) *ledgerpb.TaskKey {
+	return &ledgerpb.TaskKey{Tenant: tenant, RequestId: groupPrefix + group}
+}
+
+// SubmitGroups is SubmitToHomes for submissions that have a group. It decides each after those that
+// it depends on, and refuses all of a group's submissions if they have a cycle. An entry may already have an error.
+func (r *Router) SubmitGroups(ctx context.Context, submissions []*Entry, finish FinishFunc) {
+	var groups [][]*Entry
+	indexes := map[groupName]int{}
+	for _, entry := range submissions {
+		group := groupName{entry.Command.Tenant, entry.Command.Spec.Pipeline.Group}
+		if _, found := indexes[group]; !found {
+			indexes[group] = len(groups)
+			groups = append(groups, nil)
+		}
+		groups[indexes[group]] = append(groups[indexes[group]], entry)
+	}
+	_ = r.ForEach(uint32(len(groups)), func(index uint32) error {
+		r.submitGroup(ctx, groups[index])
+		finish(groups[index])
+		return nil
+	})
+}
+
+// submitGroup gives each of one group's members its task or its error.
+func (r *Router) submitGroup(ctx context.Context, members []*Entry) {
+	edges := listEdges(members)
+	order, cycle := toposort.Sort(len(members), func(index int) []int { return edges[index] })
+	owner, err := uint32(0), describeCycle(members, cycle)
+	if err == nil {
+		owner, err = r.findGroupOwner(ctx, members)
+	}
+	if err != nil {
+		for _, entry := range members {
+			entry.Err = err
+		}
+		return
+	}
+	var pending []*Entry
+	for _, index := range order {
+		if entry := members[index]; entry.Err == nil {
+			entry.Command.GroupOwner = &owner
+			pending = append(pending, entry)
+		}
+	}
+	// Every home commits its pointers first, so that the owner gets the members in one batch, in order.
+	r.SubmitToHomes(ctx, slices.Clone(pending), IgnoreFinished)
+	for {
+		pending = slices.DeleteFunc(pending, func(entry *Entry) bool { return entry.Err != nil || !IsPointer(entry.Task) })
+		if len(pending) == 0 {
+			break
+		}
+		for _, entry := range pending {
+			entry.followPointer()
+		}
+		r.executeSubmissions(ctx, r.LoadView(), slices.Clone(pending), IgnoreFinished)
+	}
+	// A dependency that was not decided is unknown only until its retry.
+	for _, index := range order {
+		for _, dependency := range edges[index] {
+			code := status.Code(members[dependency].Err)
+			if status.Code(members[index].Err) == codes.InvalidArgument && (code == codes.Unavailable || code == codes.ResourceExhausted) {
+				members[index].Err = members[dependency].Err
+			}
+		}
+	}
+}
+
+// listEdges returns, for each of members, the indexes of those that it depends on.
+func listEdges(members []*Entry) [][]int {
+	indexes, edges := map[string]int{}, make([][]int, len(members))
+	for index, entry := range slices.Backward(members) {
+		indexes[entry.Command.RequestId] = index
+	}
+	for index, entry := range members {
+		for requestID := range ledger.ListDependencies(entry.Command.Spec) {
+			if dependency, found := indexes[requestID]; found {
+				edges[index] = append(edges[index], dependency)
+			}
+		}
+	}
+	return edges
+}
+
+// describeCycle returns nil if cycle is empty.
+func describeCycle(members []*Entry, cycle []int) error {
+	if len(cycle) == 0 {
+		return nil
+	}
+	return status.Error(codes.InvalidArgument, toposort.DescribeCycle(cycle, func(index int) string { return members[index].Command.RequestId }))
+}
+
+// findGroupOwner returns the shard that decides the group of members, which it chooses for a new group.
+func (r *Router) findGroupOwner(ctx context.Context, members []*Entry) (uint32, error) {
+	current, first := r.LoadView(), members[0].Command
+	group := groupName{first.Tenant, first.Spec.Pipeline.Group}
+	var deadline int64
+	for _, entry := range members {
+		deadline = max(deadline, entry.Command.Spec.Deadline)
+	}
+	if pointer := r.groups.get(group); pointer != nil && ledger.CoversDeadline(pointer, deadline) {
+		return pointer.OwnerShard, nil
+	}
+	// A later member may have data. Pins count before preferences do.
+	shards := []uint32{0}
+	if len(current.PopulatedShards) > 0 {
+		shards = current.PopulatedShards
+	}
+	for _, entry := range members {
+		shards = narrowShards(shards, listOwners(current, entry.Command.Spec.Platforms))
+	}
+	shards = narrowShards(narrowShards(shards, current.StorageShards), ListEligibleShards(current, first.Spec))
+	// The choice depends only on the name and the layout, so a pointer that a restore has lost is made again.
+	owner := shards[slot.Compute(group.tenant, group.name)%len(shards)]
+	pointer, err := r.keepPointer(ctx, MakeGroupKey(group.tenant, group.name), deadline, &owner)
+	if err != nil {
+		return 0, err
+	}
+	r.groups.put(group, pointer)
+	return pointer.OwnerShard, nil
+}
+
+// ExtendPointers makes the pointers that lead to task and to its group last for a later deadline.
+func (r *Router) ExtendPointers(ctx context.Context, task *ledgerpb.Task, deadline int64) error {
+	_, err := r.keepPointer(ctx, &ledgerpb.TaskKey{Tenant: task.Tenant, RequestId: task.RequestId}, deadline, nil)
+	if group := task.Spec.Pipeline.GetGroup(); group != "" && err == nil {
+		_, err = r.keepPointer(ctx, MakeGroupKey(task.Tenant, group), deadline, nil)
+	}
+	return err
+}
+
+// keepPointer returns the pointer of key once that covers deadline. If there is none, it creates one to owner, or returns nil if that is nil.
+func (r *Router) keepPointer(ctx context.Context, key *ledgerpb.TaskKey, deadline int64, owner *uint32) (*ledgerpb.Task, error) {
+	for {
+		// The version may be older than the table that selects the home, but not newer.
+		submit := &ledgerpb.SubmitCommand{
+			Tenant: key.Tenant, RequestId: key.RequestId, Spec: &ledgerpb.Spec{Deadline: deadline}, ForwardTo: owner, SlotTableVersion: r.LoadView().SlotTableVersion,
+		}
+		result, home, err := r.queryHome(ctx, key, &shardpb.Query{Kind: &shardpb.Query_Task{Task: key}})
+		switch {
+		case err != nil || !hasPointer(result) && owner == nil:
+			return nil, err
+		case hasPointer(result) && ledger.CoversDeadline(result.Tasks[0], deadline):
+			return result.Tasks[0], nil
+		case hasPointer(result):
+			submit.HasOwner, submit.ForwardTo = true, &result.Tasks[0].OwnerShard
+		}
+		committed, err := r.Shards.Execute(ctx, home, &ledgerpb.Command{Kind: &ledgerpb.Command_Submit{Submit: submit}})
+		if refusal := committed.GetRefusal(); refusal != ledgerpb.Refusal_REFUSAL_ALREADY_EXISTS && refusal != ledgerpb.Refusal_REFUSAL_STALE_ROUTE {
+			return committed.GetTask(), err
+		}
+	}
+}
