@@ -68,6 +68,9 @@ func (c *Core) refuseOverload(cause string) *ledgerpb.Result {
 
 // hasCapacity reports whether the log, the store and the publisher can take more work of the class.
 func (c *Core) hasCapacity(class commandClass) bool {
+	if class == classTenant && c.pipeline.window.isFull() && c.queues[class].sparse.count() == 0 {
+		return false
+	}
 	limits := limitsByClass[class]
 	return c.countUncommitted() < limits.uncommittedTransactions && c.pipeline.proposedBytes < limits.uncommittedBytes &&
 		(class != classTenant || max(c.countUnwritten(), int(c.publishingWorker.backlog.Load())) < maxUnwrittenTransactions/2)
@@ -100,8 +103,15 @@ func (c *Core) isCutInProgress() bool {
 	return now < c.cutStartTime+maxCutLead
 }
 
+// tickPlanner leaves out every other tick while a few tenants' commands wait, so that those wait for one tick and not for two.
 func (c *Core) tickPlanner() {
+	hasJustTicked, waitingCount := c.hasJustTicked, c.queues[classTenant].length
+	c.hasJustTicked = false
+	if hasJustTicked && waitingCount > 0 && waitingCount < minSparseBacklog {
+		return
+	}
 	if now := c.getTime(); now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasCapacity(classReport) {
+		c.hasJustTicked = true
 		c.planner.Tick(now)
 		c.collectChanges()
 	}
@@ -128,6 +138,9 @@ func (c *Core) runQueue(class commandClass) error {
 		chunk = queue.popChunk(chunk[:0:limitsByClass[class].chunkSize], now)
 		if err := c.runChunk(class, chunk, now); err != nil {
 			return err
+		}
+		if class == classTenant {
+			c.pipeline.window.addCommands(len(chunk))
 		}
 		if class == classRegistration && c.countCapturedTasks() >= maxCapturedTasks {
 			break

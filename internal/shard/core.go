@@ -102,6 +102,8 @@ type Core struct {
 	cutStartTime int64
 	// firstTickTime is firstTickDelay after the replica became the leader.
 	firstTickTime int64
+	// hasJustTicked is set if the last Step ran a tick of the planner.
+	hasJustTicked bool
 	stats         Stats
 	prefetchKeys  ledger.PrefetchKeys
 }

@@ -143,19 +143,19 @@ func TestFloodDelaysNeitherACutNorAnotherTenant(t *testing.T) {
 	for f.NextWakeTime() == 0 {
 		f.step()
 	}
-	if stats := f.Stats(); stats.UncommittedTransactions != limits.uncommittedTransactions || stats.OverloadRefusals != uint64(limits.capacity/2) {
-		t.Fatalf("stats = %+v, expected %d uncommitted and half of the flood refused", stats, limits.uncommittedTransactions)
+	if stats := f.Stats(); stats.UncommittedTransactions != minWindowCommands || stats.OverloadRefusals != uint64(limits.capacity/2) {
+		t.Fatalf("stats = %+v, expected %d uncommitted and half of the flood refused", stats, minWindowCommands)
 	}
 
+	sequence := f.state.Sequence()
 	other := f.submit(makeSubmit("other", "x"))
 	f.submit(&ledgerpb.Command{Kind: &ledgerpb.Command_Publish{Publish: &ledgerpb.PublishCommand{Publications: []*ledgerpb.Publication{makePublication(0, 2, 0)}}}})
 
 	if limit := f.state.Cell("p0-c0").Record.Telemetry.PowerLimit; limit != 0 {
 		t.Errorf("power limit = %d, expected the cut to pass the full pipeline", limit)
 	}
-	sequence := f.state.Sequence()
 	f.settle()
-	if lag := other.results[0].Task.Id - sequence; lag > maxTurnCommands || !flooded.isDone {
+	if lag := other.results[0].Task.Id - sequence; lag != 1 || !flooded.isDone {
 		t.Errorf("the other tenant waited for %d transactions; flood answered = %t", lag, flooded.isDone)
 	}
 }

@@ -39,6 +39,7 @@ type pipeline struct {
 	// proposedBytes is the proposer's figure at the last Step.
 	proposedBytes   int
 	confirmedReadID uint64
+	window          commitWindow
 }
 
 type stage struct {
@@ -101,6 +102,7 @@ func (c *Core) collectChanges() {
 func (c *Core) closeStage() (err error) {
 	p := &c.pipeline
 	c.captureSchedules()
+	c.releaseWindowWithStage()
 	if p.openCount > 0 {
 		p.stages.push(stage{sequence: c.state.Sequence(), effects: p.openEffects})
 	} else if len(p.openEffects) > 0 {

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kobalt-orbital/umbra/internal/agent/agentpb"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
@@ -41,6 +43,8 @@ func TestReportYieldsToABacklogForABoundedTime(t *testing.T) {
 	f, agent := newLeader(t, 64)
 	f.submit(makeSubmit("a", "x"))
 	f.settle()
+	// The window of a slow log takes the whole backlog.
+	f.pipeline.window = commitWindow{minLatency: time.Second}
 	backlog := make([]*ledgerpb.Command, 4*maxTurnCommands)
 	for index := range backlog {
 		backlog[index] = makeSubmit("b", strconv.Itoa(index))
@@ -54,5 +58,33 @@ func TestReportYieldsToABacklogForABoundedTime(t *testing.T) {
 		if hasExited, expected := f.state.FindTask("a", "x") == nil, waitTime == maxReportDelay; hasExited != expected || f.queues[classTenant].length == 0 {
 			t.Errorf("after %d ms: exited = %t with %d commands queued, expected %t and a backlog", waitTime, hasExited, f.queues[classTenant].length, expected)
 		}
+	}
+}
+
+func TestWindowFollowsTheLatencyOfTheLog(t *testing.T) {
+	f, _ := newLeader(t, 64)
+	for _, latency := range []int64{1, 10, 1} {
+		// Two periods replace every earlier sample.
+		for range 3 {
+			f.log.now += latencyPeriod.Milliseconds()
+			f.submit(makeSubmit("a", fmt.Sprint(f.log.now)))
+			f.log.now += latency
+			f.settle()
+		}
+		backlog := make([]*ledgerpb.Command, 4000)
+		for index := range backlog {
+			backlog[index] = makeSubmit("b", fmt.Sprint(f.log.now, "-", index))
+		}
+		for f.submit(backlog...); f.NextWakeTime() == 0; {
+			f.step()
+		}
+		if actual, expected := f.countUncommitted(), max(minWindowCommands, commandsPerMillisecond*int(latency)); actual != expected {
+			t.Errorf("latency %d ms: %d transactions are uncommitted, expected %d", latency, actual, expected)
+		}
+		quietID := fmt.Sprint(f.log.now)
+		if f.submit(makeSubmit("quiet", quietID)); f.state.FindTask("quiet", quietID) == nil {
+			t.Errorf("latency %d ms: the quiet tenant's command was not executed, expected it to pass the full window", latency)
+		}
+		f.settle()
 	}
 }
