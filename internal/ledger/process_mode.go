@@ -29,6 +29,12 @@ func GetPresentMode(task *ledgerpb.Task) umbrav1.CheckpointMode {
 	return GetCheckpointMode(task.Spec)
 }
 
+// CanSaveAtAnyTime reports whether the job can resume from states that it has not chosen.
+func CanSaveAtAnyTime(task *ledgerpb.Task) bool {
+	mode := GetPresentMode(task)
+	return mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC || mode == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+}
+
 // GetCheckpointBytes returns the most data that the state tree of one of the job's checkpoints restores.
 func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
 	if HasProcessLayout(spec) {

@@ -93,7 +93,7 @@ func (f *fleet) canRestoreImage(now int64, task *ledgerpb.Task, cell *cellEntry)
 	var originID uint64
 	if ledger.IsStarted(task) {
 		originID = f.cells.Get(task.Cell).Record.Agent.GetEngine().GetId()
-	} else if resumePoint := task.Checkpoint; !resumePoint.GetIsStateAbandoned() {
+	} else if resumePoint := ledger.GetResumePoint(task); !resumePoint.GetIsStateAbandoned() {
 		originID = resumePoint.GetContent().GetImage().GetEngineId()
 	}
 	origin := f.getEngineIndex(now).origins[originID]

@@ -64,7 +64,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 	task.WorkDone, task.WorkTime = max(0, report.WorkDone), now
 	transaction := p.committer.NewTransaction(now, task)
 	status := ledgerpb.Status_STATUS_SUCCEEDED
-	isCellAtFault := (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
+	isCellAtFault := report.EngineFault.GetLeavesEngine() || (report.Interrupted || report.SuspectedCellFault != "") && planRestart(now, task, report)
 	if !isCellAtFault {
 		block.exitCode = report.ExitCode
 		task.ExitCode, task.Failure = &block.exitCode, report.Failure
@@ -79,6 +79,7 @@ func (p *Planner) recordExit(now int64, cellName string, report *ledgerpb.ExitRe
 		if !isCellAtFault {
 			lifecycle.RecordFailedResume(now, task)
 		}
+		lifecycle.RecordEngineFault(task, report.EngineFault)
 		if !report.Interrupted {
 			task.DiscardedWork += max(0, task.WorkDone-ledger.GetResumePoint(task).GetWorkDone())
 		}

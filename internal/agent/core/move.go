@@ -167,7 +167,7 @@ func (c *Cell) admitMoves() {
 // for a job that rewrites its state about as fast as the link carries it, nor for a
 // small state of which the chain has most.
 func (c *Cell) needsPrecopy(j *job) bool {
-	unsentBytes, stateBytes := j.move.unsentBytes, j.task.Spec.StateBytes
+	unsentBytes, stateBytes := j.move.unsentBytes, ledger.GetCheckpointBytes(j.task.Spec)
 	isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*unsentBytes <= stateBytes
 	return !isSmallAndReplicated && 2*c.estimateRewrite(j, unsentBytes) <= unsentBytes
 }
@@ -198,7 +198,7 @@ func (c *Cell) isLinkFull(link linkUsage) bool {
 // hasLinkCapacity reports whether the job would lose little by waiting on the link rather than in the queue.
 func (c *Cell) hasLinkCapacity(link linkUsage, j *job, isPrecopy bool) bool {
 	if isPrecopy {
-		return link.moveCount < minAdmittedMoves || c.estimateRewrite(j, link.unsentBytes) <= j.task.Spec.StateBytes/staleShareDivisor
+		return link.moveCount < minAdmittedMoves || c.estimateRewrite(j, link.unsentBytes) <= ledger.GetCheckpointBytes(j.task.Spec)/staleShareDivisor
 	}
 	return link.pausedCount < minPausedMoves || link.pausedBytes < c.countLinkBytes(pausedLinkTime)
 }
@@ -243,7 +243,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 	record := c.findObject(j.id).getRecord()
 	for _, name := range j.task.Move.Chain {
 		if !ledger.HasData(record.GetContent()) || !ledger.FindReplica(record, name).GetVerified() {
-			return j.task.Spec.StateBytes
+			return ledger.GetCheckpointBytes(j.task.Spec)
 		}
 	}
 	c.visitJob(j)
@@ -252,7 +252,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 
 // estimateDirtyBytes returns how much of its state the job rewrites while it does work.
 func estimateDirtyBytes(j *job, work int64) int64 {
-	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(j.task.Spec.StateBytes))
+	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(ledger.GetCheckpointBytes(j.task.Spec)))
 }
 
 // countLinkBytes returns what the link carries in duration.

@@ -32,6 +32,10 @@ func GetStateEpoch(checkpoint *ledgerpb.Checkpoint) uint64 {
 // against the state that the attempt resumed from. If the job keeps failing from that state, the
 // next attempt starts from an empty one, unless it would repeat a committed output or miss the deadline.
 func RecordFailedResume(now int64, task *ledgerpb.Task) {
+	if fault := findRetryFault(task); fault != nil {
+		RecordEngineFault(task, fault)
+		return
+	}
 	if len(ledger.GetPoints(task)) > 0 {
 		recordFailedPoint(now, task)
 		return

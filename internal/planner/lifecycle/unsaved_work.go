@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
@@ -23,7 +22,8 @@ const (
 // EstimateLostWork returns the work that a started task repeats if its instance is interrupted at now.
 // A suspension loses none. This is the only function that depends on the checkpoint mode.
 func EstimateLostWork(now int64, task *ledgerpb.Task, kind interruption) int64 {
-	savesOnRequest := ledger.GetCheckpointMode(task.Spec) == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC || GetGracePeriod(now, task) > 0
+	hasFailedToSave := ledger.GetResumePoint(task).GetContent().GetImage().GetFailure() != ""
+	savesOnRequest := ledger.CanSaveAtAnyTime(task) && !hasFailedToSave || GetGracePeriod(now, task) > 0
 	if kind == InterruptionMove && savesOnRequest {
 		return 0
 	}

@@ -50,7 +50,7 @@ func GetDataClass(spec *ledgerpb.Spec) int {
 // job creates its whole state. A program starts with an empty directory, or with what its checkpoint has.
 func GetPaddingTime(task *ledgerpb.Task) int64 {
 	spec := task.Spec
-	stateBytes := spec.StateBytes
+	stateBytes := ledger.GetCheckpointBytes(spec)
 	if spec.Exec != nil {
 		stateBytes = ledger.GetResumePoint(task).GetContent().GetStateBytes()
 	}

@@ -132,6 +132,9 @@ func (m *Monitor) recordFailure(now int64, cellName string, failed activity, wit
 
 // RecordJobOutcome judges the cell of task by the exit of its instance. Jobs without data do not test a cell.
 func (m *Monitor) RecordJobOutcome(now int64, task *ledgerpb.Task, exit *ledgerpb.ExitReport) {
+	if exit.EngineFault != nil { // The job or its image is the more likely cause.
+		return
+	}
 	if exit.Interrupted {
 		m.recordFailure(now, task.Cell, activityJob, task.Tenant)
 	} else if len(m.health.series) > 0 && ledger.NeedsObject(task.Spec) {

@@ -68,7 +68,7 @@ func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
 	if ledger.HasData(task.Checkpoint.GetContent()) {
 		return lifecycle.ComputeDirtyBytes(task.Spec)
 	}
-	return task.Spec.StateBytes
+	return ledger.GetCheckpointBytes(task.Spec)
 }
 
 // evacuateCell re-places the reservations on an evacuating cell, and fills the pipeline with its jobs.

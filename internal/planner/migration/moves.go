@@ -76,7 +76,7 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 			m.moveRetryTimes[task.Id] = now + moveRetryDelay
 			return false
 		}
-		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + task.Spec.StateBytes + lifecycle.SumInputBytes(task.Spec)
+		byteCount := m.MeasurePipeline(now, task.Cell).ByteCount + ledger.GetCheckpointBytes(task.Spec) + lifecycle.SumInputBytes(task.Spec)
 		move.ExpiresAt += moveTimeoutFactor * m.replicas.EstimateTransferTime(task.Cell, byteCount)
 		if task.Spec.StopGracePeriod > 0 {
 			move.ExpiresAt += task.Spec.StopGracePeriod

@@ -86,7 +86,7 @@ func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Repl
 		return lifecycle.ComputePeriodicRate(spec, ledger.GetReplicationInterval(task))
 	case task.CheckpointInterval < spec.Duration:
 		// Acknowledgements are rarer than the partner's copies, and send the whole state.
-		return spec.StateBytes * 1000 / task.CheckpointInterval
+		return ledger.GetCheckpointBytes(spec) * 1000 / task.CheckpointInterval
 	}
 	return 0
 }
@@ -125,7 +125,7 @@ func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cel
 	}
 	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell)
 	rate := min(localRate, remoteRate)
-	if spec.StateBytes*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
+	if ledger.GetCheckpointBytes(spec)*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
 		return max(interval, 2*spec.Duration)
 	}
 	// A single checkpoint is best taken half way.

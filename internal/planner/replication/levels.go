@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
@@ -89,7 +88,7 @@ func applySavePlan(task *ledgerpb.Task, plan savePlan) {
 
 // mayTakePoints reports whether the task's job has a state that its agent can save at any time.
 func (m *Manager) mayTakePoints(task *ledgerpb.Task) bool {
-	return task.Spec.StateBytes > 0 && ledger.GetCheckpointMode(task.Spec) == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC && m.SupportsRecoveryPoints(task.Cell)
+	return task.Spec.StateBytes > 0 && ledger.CanSaveAtAnyTime(task) && m.SupportsRecoveryPoints(task.Cell)
 }
 
 func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePlan {
@@ -122,7 +121,7 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 	workDone := ledger.GetResumePoint(task).GetWorkDone()
 	cellMTBF, platformMTBF := float64(cmp.Or(policy.CellLossMtbf, DefaultCellLossMTBF)), float64(cmp.Or(policy.PlatformLossMtbf, DefaultPlatformLossMTBF))
 	model := &lossModel{
-		stateBytes: float64(spec.StateBytes), dirtyBytes: float64(lifecycle.ComputeDirtyBytes(spec)),
+		stateBytes: float64(ledger.GetCheckpointBytes(spec)), dirtyBytes: float64(lifecycle.ComputeDirtyBytes(spec)),
 		desiredInterval: float64(lifecycle.GetDesiredInterval(spec)), maxInterval: float64(max(2*spec.Duration, lifecycle.GetDesiredInterval(spec))),
 		remainingTime:   float64(spec.Duration - workDone/spec.Power),
 		offCellAge:      float64((workDone - ledger.FindOffCellCheckpoint(task).GetWorkDone()) / spec.Power),
@@ -148,7 +147,7 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 // computePrice returns the price at which a job with the mean dirty bytes, that of spec included, sends bytesPerSecond.
 func (t periodicTraffic) computePrice(spec *ledgerpb.Spec, bytesPerSecond int64) float64 {
 	// A job that rewrites nothing still pays for its first copy.
-	meanBytes := float64(t.dirtyBytes+max(lifecycle.ComputeDirtyBytes(spec), spec.StateBytes/100)) / float64(t.chargeCount+1)
+	meanBytes := float64(t.dirtyBytes+max(lifecycle.ComputeDirtyBytes(spec), ledger.GetCheckpointBytes(spec)/100)) / float64(t.chargeCount+1)
 	rate := float64(max(1, bytesPerSecond)) / 1000
 	return meanBytes / (2 * rate * rate)
 }
