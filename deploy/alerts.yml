@@ -106,6 +106,27 @@ groups:
         annotations:
           summary: "{{ $value }} copies of checkpoints, results or artifacts await repair."
           runbook: docs/monitoring.md#umbracopiesmissing
+      - alert: UmbraTasksLate
+        expr: sum(max by (shard) (rate(umbra_tasks_late_total[30m]))) > 0.01 * sum(max by (shard, state) (rate(umbra_tasks_finished_total[30m])))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the tasks start and then miss their deadline."
+          runbook: docs/monitoring.md#umbrataskslate
+      - alert: UmbraTasksFailing
+        expr: sum(max by (shard) (rate(umbra_tasks_finished_total{state="failed"}[30m]))) > 0.1 * sum(max by (shard, state) (rate(umbra_tasks_finished_total[30m])))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 10% of the tasks fail."
+          runbook: docs/monitoring.md#umbratasksfailing
+      - alert: UmbraWorkAtRisk
+        expr: sum(umbra_fleet_work_at_risk_watt_hours{failure="cell"}) / sum(umbra_fleet_reserved_power_watts) > 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The loss of a cell would cost its jobs {{ $value }} hours of work on average."
+          runbook: docs/monitoring.md#umbraworkatrisk
       - alert: UmbraSafetyShareUnmet
         expr: sum(umbra_fleet_safety_alarm_cells) > 0
         labels: {severity: critical}

@@ -48,6 +48,11 @@ tests:
       - {series: 'umbra_fleet_duplicate_agent_cells{shard="0"}', values: 1x70}
       - {series: 'umbra_fleet_stale_telemetry_cells{shard="0"}', values: 16x70}
       - {series: 'umbra_fleet_safety_alarm_cells{shard="0"}', values: 1x70}
+      - {series: 'umbra_tasks_late_total{shard="0"}', values: 0+2x70}
+      - {series: 'umbra_tasks_finished_total{shard="0", state="failed"}', values: 0+20x70}
+      - {series: 'umbra_tasks_finished_total{shard="0", state="succeeded"}', values: 0+80x70}
+      - {series: 'umbra_fleet_work_at_risk_watt_hours{shard="0", failure="cell"}', values: 3000x70}
+      - {series: 'umbra_fleet_reserved_power_watts{shard="0"}', values: 2000x70}
       - {series: 'umbra_server_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x70}
     promql_expr_test:
       - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
@@ -67,4 +72,7 @@ tests:
           - {labels: '{alertname="UmbraDuplicateAgent", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraTelemetryStale", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraSafetyShareUnmet", severity="critical"}', value: 1}
+          - {labels: '{alertname="UmbraTasksLate", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraTasksFailing", severity="warning"}', value: 1}
+          - {labels: '{alertname="UmbraWorkAtRisk", severity="warning"}', value: 1}
           - {labels: '{alertname="UmbraCertificateExpiring", severity="warning"}', value: 1}

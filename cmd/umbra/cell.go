@@ -15,7 +15,7 @@ import (
 )
 
 func newCellCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cell", Short: "Inspect, drain and restore cells", Example: "  umbra cell list\n  umbra cell drain p0-c3 --wait"}
+	command := &cobra.Command{Use: "cell", Short: "Inspect cells, and take them out of service", Example: "  umbra cell list\n  umbra cell drain p0-c3 --wait"}
 	addClientFlags(command)
 	return command
 }
@@ -41,6 +41,9 @@ func formatBudget(reservedWatts, limitWatts float64) string {
 
 func describeConditions(cell *umbrav1.Cell) string {
 	var conditions []string
+	if cell.SafeToSwitchOff {
+		conditions = append(conditions, "safe to switch off")
+	}
 	if cell.SafetyAlarm {
 		conditions = append(conditions, "limit below safety share")
 	}
@@ -96,6 +99,11 @@ func addCellDetails(rows *table, cell *umbrav1.Cell) {
 	rows.addField("Heat", describeBudget(cell.ReservedHeatWatts, cell.HeatLimitWatts, cell.SafetyHeatWatts))
 	rows.addField("Storage", units.FormatBytes(cell.ReservedStorageBytes)+" reserved of "+units.FormatBytes(cell.StorageBytes))
 	rows.addField("Holds", describeContents(cell))
+	if cell.JobCount > 0 {
+		rows.addField("Slowed jobs", fmt.Sprint(cell.SlowedJobCount))
+		rows.addField("Work at risk", units.FormatWattHours(cell.CellRiskWattHours)+" with the cell, "+units.FormatWattHours(cell.PlatformRiskWattHours)+" with its platform")
+	}
+	addMaintenanceWindows(rows, cell)
 	for _, blocker := range cell.DrainBlockers {
 		rows.addField("Drain blocker", blocker)
 	}
@@ -174,22 +182,5 @@ func waitUntilDrained(command *cobra.Command, cluster *connection, cell *umbrav1
 		if cell, err = getCell(command.Context(), cluster, cell.Name); err != nil {
 			return nil, err
 		}
-	}
-}
-
-func newCellRestoreCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "restore CELL", Short: "Return a drained cell to service", Example: "  umbra cell restore p0-c3",
-		Args: cobra.ExactArgs(1), ValidArgsFunction: completeCellNames,
-		RunE: runConnected(connectAsOperator, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			if _, err := cluster.Fleet.RestoreCell(command.Context(), &umbrav1.RestoreCellRequest{Cell: arguments[0]}); err != nil {
-				return err
-			}
-			cell, err := getCell(command.Context(), cluster, arguments[0])
-			if err != nil {
-				return err
-			}
-			return printResult(command, cell, func(rows *table) { rows.addRow(cell.Name + " is " + formatEnum(cell.State) + ".") })
-		}),
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"os"
 	"slices"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // developmentTenant is the tenant that commands act for when a development cluster's file names none.
@@ -33,7 +37,8 @@ type connection struct {
 	config *client.Config
 	token  string
 	// tenant belongs in the tenant field of requests. It is empty for "every tenant".
-	tenant string
+	tenant   string
+	isTenant bool
 }
 
 func getFlagOrEnvironment(command *cobra.Command, flagName, variableName string) string {
@@ -104,7 +109,7 @@ func newConnection(config *client.Config, token, tenant string) (*connection, er
 		return nil, exitError{err, exitDenied}
 	}
 	opened, err := client.New(config, client.Options{Token: token})
-	return &connection{Client: opened, config: config, token: token, tenant: cmp.Or(tenant, claims.Tenant)}, err
+	return &connection{Client: opened, config: config, token: token, tenant: cmp.Or(tenant, claims.Tenant), isTenant: claims.Tenant != ""}, err
 }
 
 // runConnected returns a RunE that passes run the result of connect, which is connectAsOperator or connectAsTenant.
@@ -118,6 +123,21 @@ func runConnected(
 			return err
 		}
 		defer cluster.Close()
+		if err := cluster.requireTenant(command.Context(), cluster.tenant); err != nil {
+			return err
+		}
 		return run(command, cluster, arguments)
 	}
+}
+
+// requireTenant refuses a name that an operator or approver has probably misspelled. name may be empty.
+func (c *connection) requireTenant(ctx context.Context, name string) error {
+	if name == "" || c.isTenant || c.config.TenantTokens[name] != "" {
+		return nil
+	}
+	// The command itself reports any other failure.
+	if response, _ := c.Tenants.GetTenant(ctx, &umbrav1.GetTenantRequest{Tenant: name}); response.GetUnknown() {
+		return status.Errorf(codes.NotFound, "tenant %q does not exist: it has no token, quota or task; 'umbra tenant create' makes one", name)
+	}
+	return nil
 }

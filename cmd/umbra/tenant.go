@@ -41,6 +41,9 @@ func newTenantGetCommand() *cobra.Command {
 			if len(arguments) > 0 {
 				cluster.tenant = arguments[0]
 			}
+			if err := cluster.requireTenant(command.Context(), cluster.tenant); err != nil {
+				return err
+			}
 			return printTenant(command, cluster, cluster.tenant)
 		}),
 	}
@@ -153,6 +156,9 @@ func newTenantSetQuotaCommand() *cobra.Command {
 			request.Target = &umbrav1.UpdateQuotaRequest_DefaultQuota{DefaultQuota: true}
 		} else {
 			request.Target = &umbrav1.UpdateQuotaRequest_Tenant{Tenant: arguments[0]}
+		}
+		if err := cluster.requireTenant(command.Context(), request.GetTenant()); err != nil {
+			return err
 		}
 		if _, err := cluster.Tenants.UpdateQuota(command.Context(), request); err != nil {
 			return err

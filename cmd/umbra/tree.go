@@ -32,7 +32,8 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 		addSubcommands(newJobCommand(), newJobCheckpointCommand(), newJobCommitOutputCommand()),
 	)
 	addGroup(root, "For operators:",
-		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand()),
+		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand(),
+			newCellCordonCommand(), newCellMaintenanceCommand(), newCellRetireCommand()),
 		addSubcommands(newLimitCommand(), newLimitSetCommand()),
 		addSubcommands(newTenantCommand(), newTenantCreateCommand(), newTenantGetCommand(), newTenantListCommand(), newTenantSetQuotaCommand()),
 		addSubcommands(newTokenCommand(), newTokenCreateCommand(), newTokenListCommand(), newTokenShowCommand(), newTokenRevokeCommand(), newTokenRotateKeyCommand()),

@@ -104,7 +104,7 @@ func ComputeCustomerLimits(cell *ledgerpb.Cell) []timeline.Limit {
 			Heat:  max(0, step.Heat-cell.Telemetry.GetSafetyHeat()),
 		})}
 	}
-	return limits
+	return excludeMaintenance(limits, cell.MaintenanceWindows)
 }
 
 // AddReservations adds everything but storage that task reserves on the named

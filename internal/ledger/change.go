@@ -208,7 +208,8 @@ func (s *State) putCell(replacement Replacement[ledgerpb.Cell]) {
 		s.sortedCells.Set(record.Name, cell)
 	}
 	cell.Record, cell.isLost = record, record.Liveness == ledgerpb.Liveness_LIVENESS_LOST
-	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) {
+	if old := replacement.Old; old == nil || old.Telemetry != record.Telemetry || old.Agent != record.Agent || !slices.Equal(old.Limits, record.Limits) ||
+		!slices.Equal(old.MaintenanceWindows, record.MaintenanceWindows) {
 		cell.capacity = GetCapacity(record)
 		cell.Timeline.SetLimits(ComputeCustomerLimits(record))
 	}

@@ -333,6 +333,7 @@ func (p *Planner) approveTask(now int64, command *ledgerpb.ApproveCommand) *ledg
 	task := lifecycle.CopyTask(old)
 	var displaced []*ledgerpb.Task
 	task.Approved = command.Approved
+	task.Verdict = &ledgerpb.Verdict{Approved: command.Approved, Approver: command.Approver, DecidedAt: now}
 	if task.Approved {
 		displaced = p.admitTask(now, task, p.getTenant(task.Tenant))
 	} else {

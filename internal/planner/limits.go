@@ -115,6 +115,8 @@ func (p *Planner) publishTelemetry(now int64, command *ledgerpb.PublishCommand) 
 		cell := p.fleet.cells.Get(publication.Cell)
 		if cell != nil {
 			record = lifecycle.CopyCell(cell.Record)
+		} else if p.state.Setting(ledger.GetRetiredCellKey(publication.Cell)) != nil {
+			continue
 		}
 		if record.Platform != publication.Platform {
 			result = commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_PLATFORM, "cell %q belongs to platform %q, not %q",

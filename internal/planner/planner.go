@@ -60,6 +60,7 @@ type Planner struct {
 	lastTickTime  int64
 	backlog       backlog
 	margins       margins
+	maintenance   maintenanceIndex
 	relocations   relocations
 	// overrunCounts counts, by cell, the overrunning jobs that hold a reservation.
 	overrunCounts btree.Map[string, int]
@@ -124,6 +125,7 @@ func (p *Planner) ObserveLoaded(change *ledger.Change) {
 // change. The planner observes the changes of Execute and Tick by itself.
 func (p *Planner) Observe(change *ledger.Change) {
 	for _, cell := range change.Cells {
+		p.maintenance.observeCell(cell.Old, cell.New)
 		if cell.New != nil {
 			p.fleet.putCell(p.state.Time(), cell.Old, p.state.Cell(cell.New.Name))
 		}
@@ -241,6 +243,10 @@ func (p *Planner) executeCommand(now int64, command *ledgerpb.Command) *ledgerpb
 		return p.liveness.RegisterAgent(now, kind.Register)
 	case *ledgerpb.Command_Drain:
 		return p.liveness.DrainCell(now, kind.Drain)
+	case *ledgerpb.Command_CordonCell:
+		return p.cordonCell(now, kind.CordonCell)
+	case *ledgerpb.Command_Maintenance:
+		return p.changeMaintenance(now, kind.Maintenance)
 	case *ledgerpb.Command_RetireCell:
 		return p.liveness.RetireCell(now, kind.RetireCell)
 	case *ledgerpb.Command_FinishRestore:
@@ -298,6 +304,7 @@ func (p *Planner) maintainDataPlane(now int64) {
 		p.migrations.QueueChecks()
 	}
 	p.liveness.CheckCells(now)
+	p.advanceMaintenance(now)
 	p.replicas.ScheduleCellRepairs(now)
 	p.migrations.Tick(now)
 	p.replicas.RepairDueObjects(now)
@@ -310,7 +317,7 @@ func (p *Planner) NextWakeTime() int64 {
 		return 0
 	}
 	return min(p.backlog.getNextWakeTime(), p.fleet.getNextVisitTime(), p.liveness.NextWakeTime(), p.replicas.NextWakeTime(),
-		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime())
+		p.migrations.NextWakeTime(), p.cancellations.NextWakeTime(), p.maintenance.getNextWakeTime(p.getTime()))
 }
 
 // RecordHeartbeat notes that the cell's agent was alive at now.

@@ -56,7 +56,7 @@ func (s *fleetService) ListCells(ctx context.Context, request *umbrav1.ListCells
 	if request.Platform != "" {
 		return s.listCellsOfPlatform(ctx, request)
 	}
-	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, request,
+	cells, nextPageToken, err := shardclient.MergePages(ctx, s.shards, s.loadView().ShardCount, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: request.IncludeJobs}, request,
 		func(shard uint32, page *shardpb.QueryResult) (cells []shardclient.Keyed[*umbrav1.Cell]) {
 			for _, summary := range page.Cells {
 				cells = append(cells, shardclient.Keyed[*umbrav1.Cell]{Key: summary.Record.Name, Item: convert.SummarizeCell(summary, shard, page.Time, false)})
@@ -78,7 +78,7 @@ func (s *fleetService) listCellsOfPlatform(ctx context.Context, request *umbrav1
 		return nil, err
 	}
 	shard := s.loadView().Platforms[request.Platform]
-	page, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, PageSize: pageSize, PageToken: position.Tokens[shard]})
+	page, err := s.shards.Query(ctx, shard, &shardpb.Query{Kind: &shardpb.Query_Cells{Cells: request.Platform}, IncludeJobs: request.IncludeJobs, PageSize: pageSize, PageToken: position.Tokens[shard]})
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
+	"github.com/kobalt-orbital/umbra/internal/store"
 )
 
 // metrics holds the API's counters. No label has a value that a client chooses.
@@ -91,6 +92,9 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 		gauges.write("umbra_server_disk_available_bytes", "Free space on the file system of the data directory.", float64(usage.AvailBytes))
 	}
 	for shard := range current.ShardCount {
+		if replica := c.router.Replica(shard); replica != nil {
+			collectOutcomes(gauges.withLabel("shard", strconv.Itoa(int(shard))), replica.Store().Outcomes())
+		}
 		gauges.withLabel("shard", strconv.Itoa(int(shard))).write("umbra_server_shard_available", "1 if the server's last read of the shard succeeded.", countTrue(c.submissions.IsAvailable(shard)))
 	}
 	for _, load := range c.loadMonitor.ListLoads() {
@@ -111,13 +115,24 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
+func collectOutcomes(writer gaugeWriter, outcomes *store.Outcomes) {
+	for status := ledgerpb.Status_STATUS_SUCCEEDED; status <= ledgerpb.Status_STATUS_REJECTED; status++ {
+		writer.withLabel("state", formatLabel(status.String(), "STATUS_")).writeCounter("umbra_tasks_finished_total", "Finished tasks by state.", outcomes.ByStatus[status].Load())
+	}
+	writer.writeCounter("umbra_tasks_late_total", "Tasks that started, and then missed their deadline.", outcomes.Late.Load())
+}
+
 func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
-	var stateCounts [umbrav1.CellState_CELL_STATE_QUARANTINED + 1]float64
+	var stateCounts [umbrav1.CellState_CELL_STATE_CORDONED + 1]float64
 	var alarmCount, staleCount, sensorlessCount, duplicatedCount, missingCopyCount, jobCount, limitWatts, reservedWatts float64
-	if c.shards.QueryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}}, func(page *shardpb.QueryResult) {
+	var slowedCount, cellRiskWattHours, platformRiskWattHours float64
+	if c.shards.QueryEveryPage(context.Background(), shard, &shardpb.Query{Kind: &shardpb.Query_Cells{}, IncludeJobs: true}, func(page *shardpb.QueryResult) {
 		for _, summary := range page.Cells {
 			cell := convert.SummarizeCell(summary, shard, page.Time, false)
 			stateCounts[cell.State]++
+			slowedCount += float64(cell.SlowedJobCount)
+			cellRiskWattHours += cell.CellRiskWattHours
+			platformRiskWattHours += cell.PlatformRiskWattHours
 			missingCopyCount += float64(cell.MissingCopyCount)
 			sensorlessCount += countTrue(cell.SensorLost)
 			duplicatedCount += countTrue(cell.DuplicateAgent != "")
@@ -136,6 +151,10 @@ func (c stateCollector) collectFleet(gauges gaugeWriter, shard uint32) {
 	gauges.write("umbra_fleet_duplicate_agent_cells", "Cells that a second agent process keeps registering.", duplicatedCount)
 	gauges.write("umbra_fleet_missing_copies", "Copies that repairs and moves have yet to make.", missingCopyCount)
 	gauges.write("umbra_fleet_jobs", "Started jobs.", jobCount)
+	gauges.write("umbra_fleet_slowed_jobs", "Jobs that are throttled or suspended.", slowedCount)
+	for failure, wattHours := range map[string]float64{"cell": cellRiskWattHours, "platform": platformRiskWattHours} {
+		gauges.withLabel("failure", failure).write("umbra_fleet_work_at_risk_watt_hours", "Sum over the jobs of the work that each would repeat after that failure.", wattHours)
+	}
 	gauges.write("umbra_fleet_power_limit_watts", "Sum of the cells' power limits.", limitWatts)
 	gauges.write("umbra_fleet_reserved_power_watts", "Sum of the reserved power, safety shares included.", reservedWatts)
 }
@@ -153,6 +172,10 @@ func (w gaugeWriter) withLabel(name, value string) gaugeWriter {
 
 func (w gaugeWriter) write(name, help string, value float64) {
 	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.GaugeValue, value)
+}
+
+func (w gaugeWriter) writeCounter(name, help string, value uint64) {
+	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, w.labels), prometheus.CounterValue, float64(value))
 }
 
 func countTrue(condition bool) float64 {

@@ -83,6 +83,13 @@ func (s *taskService) ExplainTask(ctx context.Context, request *umbrav1.ExplainT
 		return nil, err
 	}
 	response := &umbrav1.ExplainTaskResponse{Outlook: convertUncommittedDecision(committed.Tasks[0])}
+	for _, object := range committed.Objects {
+		for _, replica := range object.Replicas {
+			if replica.Verified {
+				response.Holders = append(response.Holders, replica.Cell)
+			}
+		}
+	}
 	response.Task, err = s.convertTask(getCaller(ctx), committed.Tasks[0], committed.Time)
 	if err != nil || ledger.IsFinished(committed.Tasks[0]) {
 		return response, err
@@ -119,7 +126,7 @@ func (s *taskService) ApproveTask(ctx context.Context, request *umbrav1.ApproveT
 	if !request.Approved {
 		audit.Action = "DenyTask"
 	}
-	result, err := s.submissions.ExecuteOnTask(ctx, key, newTaskCall(ctx, key), &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: key, Approved: request.Approved}}})
+	result, err := s.submissions.ExecuteOnTask(ctx, key, newTaskCall(ctx, key), &ledgerpb.Command{Audit: audit, Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: key, Approved: request.Approved, Approver: origin.claims.Subject}}})
 	if err != nil && !hasVerdict(result.GetTask(), request.Approved) {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/server/shardclient"
 	"github.com/kobalt-orbital/umbra/internal/shard/shardpb"
 	"github.com/kobalt-orbital/umbra/internal/store/storepb"
+	"google.golang.org/protobuf/proto"
 )
 
 const joulesPerWattHour = 3600
@@ -55,9 +56,17 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 		quota.AddAmounts(held, account.Held)
 		addUsage(usage, account.Usage)
 	}
+	isUnknown := getCaller(ctx).role != roleTenant && own.GetTenant() == "" && held.LiveTasks == 0 && proto.Equal(usage, &umbrav1.Usage{Tenant: tenant})
+	if isUnknown {
+		hasToken, err := s.hasToken(ctx, tenant)
+		if err != nil {
+			return nil, err
+		}
+		isUnknown = !hasToken
+	}
 	limit, load := convert.ToAPIQuota(total), convert.ToAPIQuota(held)
 	return &umbrav1.GetTenantResponse{
-		Tenant: tenant, Quota: limit, Usage: usage,
+		Tenant: tenant, Quota: limit, Usage: usage, Unknown: isUnknown,
 		Load: &umbrav1.Load{
 			RunningPowerWatts: &load.RunningPowerWatts, ReservedEnergyWattHours: &load.ReservedEnergyWattHours,
 			CriticalPowerWatts: &load.CriticalPowerWatts, LiveTasks: &load.LiveTasks, StorageBytes: &load.StorageBytes,
@@ -70,6 +79,17 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 			StorageBytes:            computeRemaining(limit.StorageBytes, load.StorageBytes),
 		},
 	}, nil
+}
+
+func (s *tenantService) hasToken(ctx context.Context, tenant string) (bool, error) {
+	tokens := &tokenService{directoryCache: s.directoryCache}
+	for request := (&umbrav1.ListTokensRequest{Tenant: tenant}); ; {
+		page, err := tokens.ListTokens(ctx, request)
+		if err != nil || len(page.Tokens) > 0 || page.NextPageToken == "" {
+			return len(page.GetTokens()) > 0, err
+		}
+		request.PageToken = page.NextPageToken
+	}
 }
 
 // computeRemaining returns nil if no limit is set.

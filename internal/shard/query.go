@@ -66,7 +66,7 @@ func (c *Core) queryState(query *shardpb.Query, page store.Page, result *shardpb
 			result.Cells = append(result.Cells, &shardpb.CellSummary{Record: cell.Record})
 		}
 	case *shardpb.Query_Cells:
-		listCells(state, kind.Cells, page, result)
+		listCells(state, kind.Cells, query.IncludeJobs, page, result)
 	case *shardpb.Query_Object:
 		addObject(state, state.Object(kind.Object), result)
 	case *shardpb.Query_Artifact:
@@ -166,6 +166,7 @@ func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
 	result.Cells = append(result.Cells, summarizeCell(cell, result.Time, len(cell.Timeline.Steps(result.Time))))
 	for task := range cell.Tasks() {
 		result.Tasks = append(result.Tasks, task)
+		addJob(result.Cells[0], task, result.Time)
 	}
 	for object := range cell.Objects() {
 		result.Objects = append(result.Objects, object)
@@ -173,17 +174,40 @@ func addCellDetails(cell *ledger.Cell, result *shardpb.QueryResult) {
 }
 
 // listCells adds one page of cells. The token is the name of the first.
-func listCells(state *ledger.State, platform string, page store.Page, result *shardpb.QueryResult) {
+func listCells(state *ledger.State, platform string, includesJobs bool, page store.Page, result *shardpb.QueryResult) {
+	// A page reads about this many tasks, which holds the loop for a millisecond or two.
+	const maxPageTasks = 2000
+	taskCount := 0
 	for cell := range state.Cells(string(page.Token)) {
 		if platform != "" && cell.Record.Platform != platform {
 			continue
 		}
-		if len(result.Cells) == page.Size {
+		if len(result.Cells) == page.Size || taskCount >= maxPageTasks {
 			result.NextPageToken = []byte(cell.Record.Name)
 			return
 		}
-		result.Cells = append(result.Cells, summarizeCell(cell, result.Time, 1))
+		summary := summarizeCell(cell, result.Time, 1)
+		if includesJobs {
+			taskCount += cell.TaskCount()
+			for task := range state.PeekCellTasks(cell) {
+				addJob(summary, task, result.Time)
+			}
+		}
+		result.Cells = append(result.Cells, summary)
 	}
+}
+
+// addJob counts task in summary, if it has an instance on that cell.
+func addJob(summary *shardpb.CellSummary, task *ledgerpb.Task, now int64) {
+	if !ledger.IsStarted(task) || task.Cell != summary.Record.Name {
+		return
+	}
+	if task.Move == nil && ledger.FindSegment(task.Reservation, now).GetPower() < task.Spec.Power {
+		summary.SlowedJobCount++
+	}
+	workDone := ledger.EstimateWorkDone(task, now)
+	summary.CellRiskWork += max(0, workDone-ledger.FindOffCellCheckpoint(task).GetWorkDone())
+	summary.PlatformRiskWork += max(0, workDone-ledger.FindOffPlatformCheckpoint(task).GetWorkDone())
 }
 
 // summarizeCell copies the cell's totals, and stepCount steps of its timeline from now.

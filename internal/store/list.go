@@ -44,7 +44,7 @@ func MatchTask(filter *storepb.TaskFilter, task *ledgerpb.Task) bool {
 		}
 	}
 	return task.Status != ledgerpb.Status_STATUS_FORWARDED &&
-		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) &&
+		strings.HasPrefix(task.RequestId, filter.RequestIdPrefix) && strings.Contains(task.RequestId, filter.RequestIdSubstring) &&
 		(filter.Group == "" || filter.Group == task.Spec.GetPipeline().GetGroup()) &&
 		(!filter.HasInputs || len(task.Spec.GetInputs()) > 0) &&
 		(filter.Cell == "" || filter.Cell == task.Cell) &&

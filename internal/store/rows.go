@@ -87,6 +87,7 @@ func (w *writer) addTask(old, task *ledgerpb.Task, encodedTask []byte, now int64
 	if task.RequeueCount > 0 {
 		w.expiry.postponeTask(&w.rows, task.Id, now)
 	}
+	w.outcomes.countTask(task)
 	addHistory(w.usage.countTask(task, 1), task, byteCount, now, getRetention(w.policy))
 }
 

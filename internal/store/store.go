@@ -103,6 +103,7 @@ type Store struct {
 	appended     watermark
 	written      watermark
 	durableIndex atomic.Uint64
+	outcomes     Outcomes
 	fullTenants  atomic.Pointer[map[string]bool]
 	// baseCompactionJob is the running compaction out of level 0, or 0.
 	baseCompactionJob atomic.Int64

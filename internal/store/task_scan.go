@@ -38,7 +38,7 @@ func newRowPrefilter(filter *storepb.TaskFilter) (rowPrefilter, error) {
 	for _, requestID := range filter.RequestIds {
 		requestIDs = append(requestIDs, []byte(requestID))
 	}
-	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}}
+	groups := [][][]byte{outcomes, requestIDs, {[]byte(filter.Cell)}, {[]byte(filter.RequestIdPrefix)}, {[]byte(filter.RequestIdSubstring)}}
 	prefilter := rowPrefilter{statuses: filter.Statuses, hasInputs: filter.HasInputs}
 	prefilter.groups = slices.DeleteFunc(groups, func(group [][]byte) bool { return len(group) == 0 })
 	if filter.Group != "" {

@@ -32,6 +32,7 @@ type writer struct {
 	feedBytes                   int64
 	rows                        rowBuffer
 	unflushed                   *unflushedTasks
+	outcomes                    *Outcomes
 	feed, liveTasks, shortTasks tableTail
 
 	progress *storepb.Progress
@@ -181,7 +182,7 @@ func (s *Store) writePending() error {
 // resetWriter adopts the durable content of the database.
 func (s *Store) resetWriter() error {
 	w := &writer{
-		db: s.db, unflushed: &s.unflushed, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
+		db: s.db, unflushed: &s.unflushed, outcomes: &s.outcomes, feedBytes: s.config.FeedBytes, policy: &ledgerpb.Policy{}, lastFlushTime: time.Now(), liveSpecIDs: map[uint64]bool{},
 		feed:       tableTail{table: tableFeed, minIngestedBytes: minIngestedFeedBytes},
 		liveTasks:  tableTail{table: tableLiveTasks, minIngestedBytes: minIngestedTaskBytes},
 		shortTasks: tableTail{table: tableShortTasks, minIngestedBytes: minIngestedTaskBytes},

@@ -358,8 +358,10 @@ type GetTenantResponse struct {
 	Quota *Quota `protobuf:"bytes,2,opt,name=quota,proto3" json:"quota,omitempty"`
 	Load  *Load  `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
 	// quota less load. A field is unset where the quota sets no fixed limit.
-	Remaining     *Load  `protobuf:"bytes,4,opt,name=remaining,proto3" json:"remaining,omitempty"`
-	Usage         *Usage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	Remaining *Load  `protobuf:"bytes,4,opt,name=remaining,proto3" json:"remaining,omitempty"`
+	Usage     *Usage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	// No token, quota, task or stored data names the tenant, so the name is probably misspelled.
+	Unknown       bool `protobuf:"varint,90,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *GetTenantResponse) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *GetTenantResponse) GetUnknown() bool {
+	if x != nil {
+		return x.Unknown
+	}
+	return false
 }
 
 type ListUsageRequest struct {
@@ -796,13 +805,14 @@ const file_umbra_v1_tenant_proto_rawDesc = "" +
 	"\x11peak_memory_bytes\x18\n" +
 	" \x01(\x03R\x0fpeakMemoryBytes\"*\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xcb\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xe5\x01\n" +
 	"\x11GetTenantResponse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
 	"\x05quota\x18\x02 \x01(\v2\x0f.umbra.v1.QuotaR\x05quota\x12\"\n" +
 	"\x04load\x18\x03 \x01(\v2\x0e.umbra.v1.LoadR\x04load\x12,\n" +
 	"\tremaining\x18\x04 \x01(\v2\x0e.umbra.v1.LoadR\tremaining\x12%\n" +
-	"\x05usage\x18\x05 \x01(\v2\x0f.umbra.v1.UsageR\x05usage\"N\n" +
+	"\x05usage\x18\x05 \x01(\v2\x0f.umbra.v1.UsageR\x05usage\x12\x18\n" +
+	"\aunknown\x18Z \x01(\bR\aunknown\"N\n" +
 	"\x10ListUsageRequest\x12\x1b\n" +
 	"\tpage_size\x18\x01 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +

@@ -95,18 +95,24 @@ func (m *Monitor) RecordSensorLoss(now int64, cellName string, isLost bool) *led
 	return m.committer.CommitCell(now, record)
 }
 
-// DrainCell begins or ends the drain of a cell.
+// DrainCell begins the drain of a cell, or returns the cell to service. That also ends a maintenance that has begun to drain it.
 func (m *Monitor) DrainCell(now int64, command *ledgerpb.DrainCommand) *ledgerpb.Result {
 	cell := m.state.Cell(command.Cell)
 	if cell == nil {
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", command.Cell)
 	}
 	record := lifecycle.CopyCell(cell.Record)
-	record.Draining = command.Draining
+	if !command.Draining {
+		record.Cordoned = false
+		if record.DrainsForMaintenance {
+			record.MaintenanceWindows = record.MaintenanceWindows[1:]
+		}
+	}
+	record.Draining, record.DrainsForMaintenance = command.Draining, false
 	return m.committer.CommitCell(now, record)
 }
 
-// RetireCell deletes a cell that is out of service and empty.
+// RetireCell deletes a cell that is out of service and empty. If its hardware still publishes it, only an agent creates it again.
 func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
 	cell := m.state.Cell(name)
 	switch {
@@ -120,5 +126,10 @@ func (m *Monitor) RetireCell(now int64, name string) *ledgerpb.Result {
 	}
 	record := lifecycle.CopyCell(cell.Record)
 	record.Deleted = true
-	return m.committer.CommitCell(now, record)
+	transaction := m.committer.NewTransaction(now)
+	transaction.Cells = []*ledgerpb.Cell{record}
+	if now < record.Telemetry.GetValidUntil() {
+		transaction.Settings = []*ledgerpb.Setting{{Key: ledger.GetRetiredCellKey(name), Value: []byte{1}, Revision: transaction.Sequence}}
+	}
+	return m.committer.CommitResult(transaction, &ledgerpb.Result{})
 }

@@ -19,12 +19,21 @@ const (
 // ToAPICell converts a cell's own record at the ledger time now. The totals that tasks imply stay unset.
 func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 	telemetry, limit := cell.Telemetry, findLimit(cell, now)
+	var windows []*umbrav1.MaintenanceWindow
+	for _, window := range cell.MaintenanceWindows {
+		windows = append(windows, &umbrav1.MaintenanceWindow{Start: ToTimestamp(window.Start), End: ToTimestamp(window.End)})
+	}
 	return &umbrav1.Cell{
 		Name:                 cell.Name,
 		Platform:             cell.Platform,
 		State:                computeCellState(cell),
 		PowerLimitWatts:      toWatts(limit.GetPower()),
 		HeatLimitWatts:       toWatts(limit.GetHeat()),
+		RatedPowerWatts:      toWatts(telemetry.GetRatedPower()),
+		RatedHeatWatts:       toWatts(telemetry.GetRatedHeat()),
+		Draining:             cell.Draining,
+		Cordoned:             cell.Cordoned,
+		MaintenanceWindows:   windows,
 		SafetyPowerWatts:     toWatts(telemetry.GetSafetyPower()),
 		SafetyHeatWatts:      toWatts(telemetry.GetSafetyHeat()),
 		SafetyAlarm:          limit.GetPower() < telemetry.GetSafetyPower() || limit.GetHeat() < telemetry.GetSafetyHeat(),
@@ -63,6 +72,10 @@ func SummarizeCell(summary *shardpb.CellSummary, shard uint32, now int64, withTi
 	cell := ToAPICell(summary.Record, shard, now)
 	cell.JobCount, cell.CopyCount, cell.MoveCount = summary.JobCount, summary.ObjectCount, summary.MoveCount
 	cell.MissingCopyCount = summary.MissingCopyCount
+	cell.SafeToSwitchOff = cell.Draining && cell.JobCount+cell.CopyCount+cell.MoveCount == 0
+	cell.SlowedJobCount = summary.SlowedJobCount
+	cell.CellRiskWattHours = float64(summary.CellRiskWork) / microjoulesPerWattHour
+	cell.PlatformRiskWattHours = float64(summary.PlatformRiskWork) / microjoulesPerWattHour
 	cell.ReservedStorageBytes = summary.ReservedStorage
 	for index, step := range summary.Timeline {
 		converted := toAPITimelineStep(summary.Record, step, max(step.Start, now))
@@ -110,6 +123,8 @@ func computeCellState(cell *ledgerpb.Cell) umbrav1.CellState {
 		return umbrav1.CellState_CELL_STATE_DEGRADED
 	case cell.Draining:
 		return umbrav1.CellState_CELL_STATE_DRAINING
+	case cell.Cordoned:
+		return umbrav1.CellState_CELL_STATE_CORDONED
 	default:
 		return umbrav1.CellState_CELL_STATE_READY
 	}

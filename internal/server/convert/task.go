@@ -76,6 +76,9 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		CpuTime:            toDuration(task.Usage.GetCpuTime()),
 		PeakMemoryBytes:    task.Usage.GetPeakMemoryBytes(),
 	}
+	if verdict := task.Verdict; verdict != nil {
+		converted.Verdict = &umbrav1.Verdict{Approved: verdict.Approved, Approver: verdict.Approver, DecidedAt: ToTimestamp(verdict.DecidedAt)}
+	}
 	if move := task.Move; move != nil {
 		converted.Move = &umbrav1.Move{
 			Attempt: move.Attempt, TargetCell: move.Target,
@@ -151,10 +154,11 @@ func ToStoreFilter(filter *umbrav1.TaskFilter, tenant string) (*storepb.TaskFilt
 	converted := &storepb.TaskFilter{
 		Tenant: tenant, Outcomes: filter.GetOutcomes(), Cell: filter.GetCell(),
 		Labels: c.checkLabels("filter.labels", filter.GetLabels()), RequestIds: filter.GetRequestIds(),
-		RequestIdPrefix: filter.GetRequestIdPrefix(), Group: filter.GetGroup(),
+		RequestIdPrefix: filter.GetRequestIdPrefix(), RequestIdSubstring: filter.GetRequestIdSubstring(), Group: filter.GetGroup(),
 	}
 	c.CheckLength("filter.request_id_prefix", converted.RequestIdPrefix, MaxIdentifierBytes)
 	c.CheckLength("filter.group", converted.Group, MaxIdentifierBytes)
+	c.CheckLength("filter.request_id_substring", converted.RequestIdSubstring, MaxIdentifierBytes)
 	c.CheckLength("filter.cell", converted.Cell, MaxIdentifierBytes)
 	c.CheckCount("filter.outcomes", len(converted.Outcomes), maxListEntries)
 	c.CheckCount("filter.states", len(filter.GetStates()), maxListEntries)

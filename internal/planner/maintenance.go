@@ -1,0 +1,139 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// A maintenance window has no power for customers, so every profile avoids it. The cell
+// also drains ahead of it, since a job that is only suspended would not survive a switch-off.
+const (
+	maxMaintenanceWindows = 16
+	// The drain begins minDrainLead milliseconds, plus drainLeadFactor times the wire time of the cell's data, before the window.
+	minDrainLead    = 10_000
+	drainLeadFactor = 3
+	// maintenanceInterval is the milliseconds between two checks of the cells that have windows.
+	maintenanceInterval = 1_000
+)
+
+// maintenanceIndex has the cells with a maintenance window.
+type maintenanceIndex struct {
+	cells       btree.Set[string]
+	nextCheckAt int64
+	dueCells    commit.CellQueue
+}
+
+func (m *maintenanceIndex) observeCell(old, cell *ledgerpb.Cell) {
+	if len(cell.GetMaintenanceWindows()) > 0 {
+		m.cells.Insert(cell.Name)
+	} else if len(old.GetMaintenanceWindows()) > 0 {
+		m.cells.Delete(old.Name)
+	}
+}
+
+func (m *maintenanceIndex) getNextWakeTime(now int64) int64 {
+	switch {
+	case !m.dueCells.IsEmpty():
+		return 0
+	case m.cells.Len() == 0:
+		return Never
+	}
+	return min(m.nextCheckAt, now+maintenanceInterval) // Ledger time may have been set back.
+}
+
+func (p *Planner) cordonCell(now int64, name string) *ledgerpb.Result {
+	cell := p.state.Cell(name)
+	if cell == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", name)
+	}
+	record := lifecycle.CopyCell(cell.Record)
+	record.Cordoned = true
+	return p.committer.CommitCell(now, record)
+}
+
+// changeMaintenance commits a cell's new windows together with the shedding that they force.
+func (p *Planner) changeMaintenance(now int64, command *ledgerpb.MaintenanceCommand) *ledgerpb.Result {
+	cell := p.fleet.cells.Get(command.Cell)
+	if cell == nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_NOT_FOUND, "cell %q does not exist", command.Cell)
+	}
+	record := lifecycle.CopyCell(cell.Record)
+	if command.Window == nil {
+		endMaintenance(record, len(record.MaintenanceWindows))
+	} else {
+		record.MaintenanceWindows = addWindow(record.MaintenanceWindows, command.Window)
+	}
+	if len(record.MaintenanceWindows) > maxMaintenanceWindows {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_WRONG_STATE, "cell %q has %d maintenance windows, which is the limit", record.Name, maxMaintenanceWindows)
+	}
+	if p.isDrainDue(now, cell.Cell, record) {
+		record.Draining, record.DrainsForMaintenance = true, true
+	}
+	if err := p.commitLimits(now, cell, record); err != nil {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_INTERNAL, "%v", err)
+	}
+	return &ledgerpb.Result{}
+}
+
+// addWindow returns a copy of windows with added, which absorbs those that it overlaps or touches.
+func addWindow(windows []*ledgerpb.MaintenanceWindow, added *ledgerpb.MaintenanceWindow) []*ledgerpb.MaintenanceWindow {
+	merged := &ledgerpb.MaintenanceWindow{Start: added.Start, End: added.End}
+	result := []*ledgerpb.MaintenanceWindow{merged}
+	for _, window := range windows {
+		if window.End < added.Start || window.Start > added.End {
+			result = append(result, window)
+		} else {
+			merged.Start, merged.End = min(merged.Start, window.Start), max(merged.End, window.End)
+		}
+	}
+	slices.SortFunc(result, func(a, b *ledgerpb.MaintenanceWindow) int { return cmp.Compare(a.Start, b.Start) })
+	return result
+}
+
+// endMaintenance removes the first windowCount windows of record, a new record, and ends the drain that they began.
+func endMaintenance(record *ledgerpb.Cell, windowCount int) {
+	record.MaintenanceWindows = record.MaintenanceWindows[windowCount:]
+	if record.DrainsForMaintenance {
+		record.Draining, record.DrainsForMaintenance = false, false
+	}
+}
+
+func (p *Planner) isDrainDue(now int64, cell *ledger.Cell, record *ledgerpb.Cell) bool {
+	if record.Draining || len(record.MaintenanceWindows) == 0 {
+		return false
+	}
+	wireTime := p.replicas.EstimateTransferTime(cell.Name, cell.ReservedStorage)
+	return now >= record.MaintenanceWindows[0].Start-minDrainLead-drainLeadFactor*wireTime
+}
+
+// advanceMaintenance drains the cells whose window is near, and restores those whose window has ended.
+func (p *Planner) advanceMaintenance(now int64) {
+	index := &p.maintenance
+	if now >= index.nextCheckAt || now < index.nextCheckAt-maintenanceInterval {
+		index.nextCheckAt = now + maintenanceInterval
+		for _, name := range index.cells.Keys() {
+			index.dueCells.Push(name)
+		}
+	}
+	p.committer.ServeCells(now, &index.dueCells, func(now int64, cell *ledger.Cell) {
+		record := lifecycle.CopyCell(cell.Record)
+		hasEnded := len(record.MaintenanceWindows) > 0 && now >= record.MaintenanceWindows[0].End
+		if hasEnded {
+			endMaintenance(record, 1)
+		}
+		isDue := p.isDrainDue(now, cell, record)
+		if isDue {
+			record.Draining, record.DrainsForMaintenance = true, true
+		}
+		if hasEnded || isDue {
+			p.committer.CommitCell(now, record)
+		}
+	})
+}
