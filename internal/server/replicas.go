@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kobalt-orbital/umbra/internal/base/durable"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory"
 	"github.com/kobalt-orbital/umbra/internal/cluster/directory/directorypb"
@@ -26,8 +28,9 @@ const (
 	leaderSettlingTime = 5 * time.Second
 )
 
-// openReplicas opens each replica that the directory assigns to this server or that is on its disk.
+// openReplicas concurrently opens each replica that the directory assigns to this server or that is on its disk.
 func (s *Server) openReplicas() error {
+	var openings errgroup.Group
 	for index, layout := range s.loadView().Shards {
 		shardID := uint32(index)
 		if s.router.Replica(shardID) != nil {
@@ -38,16 +41,15 @@ func (s *Server) openReplicas() error {
 			// The staged log exists once, so a wiped founder cannot start a second history.
 			err := cmp.Or(os.Rename(joinStagingPath(path, layout.FoundingNonce), path), durable.SyncDirectory(s.config.DataDirectory))
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
+				return errors.Join(err, openings.Wait())
 			}
 		}
 		if _, err := os.Stat(path); err == nil || slices.Contains(layout.Replicas, s.name) {
-			if err := s.router.OpenShard(shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, FeedBytes: s.config.FeedBytes, Logger: s.logger}); err != nil {
-				return err
-			}
+			config := shard.Config{ID: shardID, Directory: path, Host: s.host, FS: s.config.FS, IsUpgraded: s.isUpgraded, FeedBytes: s.config.FeedBytes, Logger: s.logger}
+			openings.Go(func() error { return s.router.OpenShard(config) })
 		}
 	}
-	return nil
+	return openings.Wait()
 }
 
 func joinStagingPath(shardPath, nonce string) string { return shardPath + ".staged-" + nonce }
