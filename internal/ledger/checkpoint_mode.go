@@ -12,6 +12,7 @@ const CheckpointModeVariable = "UMBRA_CHECKPOINTS"
 var CheckpointModes = map[string]umbrav1.CheckpointMode{
 	"automatic": umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC,
 	"explicit":  umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT,
+	"process":   umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS,
 }
 
 // GetCheckpointMode returns the mode in effect for spec. It is unspecified only for a

@@ -80,6 +80,11 @@ func (s *dataRelay) openTaskFiles(ctx context.Context, key *ledgerpb.TaskKey, is
 	kind, prefix := checkpoint.ResultTree, outputPrefix
 	if isState {
 		kind, prefix = checkpoint.StateTree, ""
+		if task, _, err := s.findTaskData(ctx, key); err != nil {
+			return nil, nil, err
+		} else if ledger.HasProcessLayout(task.Spec) {
+			prefix = ledger.ProcessFilesDirectory + "/"
+		}
 	}
 	tree, fileSizes, err := s.openTaskTree(ctx, key, kind, prefix)
 	files := make(map[string]checkpoint.FileInfo, len(fileSizes))

@@ -230,6 +230,10 @@ func (s *taskService) newSubmitCommand(origin *caller, request *umbrav1.SubmitTa
 	if !s.isUpgraded() && (ledger.GetRequiredProtocol(spec) > 0 || spec.Pipeline != nil || spec.Array != nil) {
 		return nil, newUpgradeError("an image, a secret, a group or an array")
 	}
+	if !s.isUpgraded() && ledger.HasProcessLayout(spec) {
+		return nil, newUpgradeError("process mode")
+	}
+	spec.IsModeDefault = spec.IsModeDefault && s.isUpgraded()
 	submit := &ledgerpb.SubmitCommand{Tenant: key.Tenant, RequestId: key.RequestId, Spec: spec}
 	return submit, submission.SealEnvironment(s.loadView(), submit)
 }

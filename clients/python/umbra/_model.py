@@ -22,6 +22,8 @@ class CheckpointMode(StrEnum):
     """Those of its own calls, or its start in an empty directory."""
     AUTOMATIC = "CHECKPOINT_MODE_AUTOMATIC"
     """Its files at any instant. The program must be crash-safe."""
+    PROCESS = "CHECKPOINT_MODE_PROCESS"
+    """Its memory, threads, descriptors and files at any instant. The program need do nothing."""
 
 
 class Outcome(StrEnum):

@@ -47,7 +47,7 @@ func TestTextDecidesTheModeOnlyOfALegacyTask(t *testing.T) {
 		}
 		for _, spec.CheckpointMode = range ledger.CheckpointModes {
 			points, err := loadConsistentPoints(job)
-			if err != nil || points.isExplicit != (spec.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT) {
+			if err != nil || points.isExplicit != (spec.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC) {
 				t.Errorf("%+v with %s: isExplicit = %t, error = %v", test, spec.CheckpointMode, points.isExplicit, err)
 			}
 		}

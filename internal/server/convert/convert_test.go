@@ -75,6 +75,9 @@ func TestToLedgerSpecNamesTheInvalidField(t *testing.T) {
 			s.CheckpointMode = umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC
 		}},
 		{"stop_signal", func(s *spec) { setExec(s, "true").StopSignal = "SIGKILL" }},
+		{"stop_signal", func(s *spec) {
+			setExec(s, "true").StopSignal, s.CheckpointMode = "TERM", umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS
+		}},
 		{"stop_grace_period", func(s *spec) { setExec(s, "true").StopGracePeriod = durationpb.New(time.Second) }},
 		{"stop_grace_period", func(s *spec) { setExec(s, "true").StopSignal, s.StopGracePeriod = "TERM", durationpb.New(time.Hour) }},
 		{"output_paths", func(s *spec) { setExec(s, "true").OutputPaths = []string{"a/../../b"} }},

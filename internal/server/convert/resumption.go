@@ -27,7 +27,13 @@ func (c *Checker) convertResumption(spec *umbrav1.TaskSpec, converted *ledgerpb.
 		}
 		return
 	}
-	converted.CheckpointMode = c.resolveCheckpointMode(spec.CheckpointMode, spec.GetExec().Env)
+	declared := c.findDeclaredMode(spec.CheckpointMode, spec.GetExec().Env)
+	converted.CheckpointMode = cmp.Or(declared, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
+	// A stop signal shows that the job saves its own state, and a hard limit on its run time allows for no slowdown.
+	converted.IsModeDefault = declared == umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED && spec.StopSignal == "" && spec.MaxDuration == nil
+	if spec.StopSignal != "" && ledger.HasProcessLayout(converted) {
+		c.Fail("spec.stop_signal", "has no use in process mode, in which a job moves without stopping")
+	}
 	gracePeriod := c.ConvertDuration("spec.stop_grace_period", spec.StopGracePeriod, maxStopGracePeriod)
 	if spec.StopSignal != "" {
 		converted.StopSignal = c.convertStopSignal(spec.StopSignal)
@@ -37,20 +43,20 @@ func (c *Checker) convertResumption(spec *umbrav1.TaskSpec, converted *ledgerpb.
 	}
 }
 
-func (c *Checker) resolveCheckpointMode(mode umbrav1.CheckpointMode, environment map[string]string) umbrav1.CheckpointMode {
+func (c *Checker) findDeclaredMode(mode umbrav1.CheckpointMode, environment map[string]string) umbrav1.CheckpointMode {
 	const variable = ledger.CheckpointModeVariable
 	if _, isKnown := umbrav1.CheckpointMode_name[int32(mode)]; !isKnown {
-		c.Fail("spec.checkpoint_mode", "is %d, expected explicit or automatic", mode)
+		c.Fail("spec.checkpoint_mode", "is %d, expected process, explicit or automatic", mode)
 	}
 	value, isDeclared := environment[variable]
 	declared, isKnown := ledger.CheckpointModes[value]
 	switch {
 	case isDeclared && !isKnown:
-		c.Fail("spec.exec.env", "has %s=%.100q, expected explicit or automatic", variable, value)
+		c.Fail("spec.exec.env", "has %s=%.100q, expected process, explicit or automatic", variable, value)
 	case isDeclared && cmp.Or(mode, declared) != declared:
 		c.Fail("spec.checkpoint_mode", "is %s, which contradicts %s=%s in spec.exec.env", mode, variable, value)
 	}
-	return cmp.Or(mode, declared, umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT)
+	return cmp.Or(mode, declared)
 }
 
 // convertStopSignal accepts a name in either case, with or without the prefix SIG.
@@ -60,4 +66,12 @@ func (c *Checker) convertStopSignal(text string) string {
 		c.Fail("spec.stop_signal", "is %.40q, expected one of %s", text, strings.Join(stopSignals, ", "))
 	}
 	return name
+}
+
+// getDeclaredMode omits a mode that the planner chose, so that submitting a task's spec again repeats its request.
+func getDeclaredMode(spec *ledgerpb.Spec) umbrav1.CheckpointMode {
+	if spec.IsModeDefault {
+		return umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED
+	}
+	return spec.CheckpointMode
 }

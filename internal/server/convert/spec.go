@@ -205,7 +205,7 @@ func ToAPISpec(spec *ledgerpb.Spec) *umbrav1.TaskSpec {
 		OutputPaths:        spec.OutputPaths,
 		MemoryBytes:        spec.MemoryBytes,
 		MaxAttempts:        int32(spec.MaxAttempts),
-		CheckpointMode:     spec.CheckpointMode,
+		CheckpointMode:     getDeclaredMode(spec),
 		StopSignal:         spec.StopSignal,
 		Group:              spec.Pipeline.GetGroup(),
 		DependsOn:          spec.Pipeline.GetDependsOn(),
