@@ -95,6 +95,8 @@ func addCellDetails(rows *table, cell *umbrav1.Cell) {
 	rows.addField("State", formatEnum(cell.State))
 	rows.addField("Conditions", describeConditions(cell))
 	rows.addField("No exec jobs", cell.ExecUnavailable)
+	rows.addField("Process mode", cell.ProcessEngine)
+	rows.addField("No process mode", cell.ProcessUnavailable)
 	rows.addField("Power", describeBudget(cell.ReservedPowerWatts, cell.PowerLimitWatts, cell.SafetyPowerWatts))
 	rows.addField("Heat", describeBudget(cell.ReservedHeatWatts, cell.HeatLimitWatts, cell.SafetyHeatWatts))
 	rows.addField("Storage", units.FormatBytes(cell.ReservedStorageBytes)+" reserved of "+units.FormatBytes(cell.StorageBytes))

@@ -35,6 +35,27 @@ func newJobCheckpointCommand() *cobra.Command {
 	}
 }
 
+func newJobEpochCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "epoch",
+		Short:   "Print the job's present epoch, which $UMBRA_EPOCH is not in a process that has moved",
+		Example: "  echo \"epoch $(umbra job epoch)\"",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			job, err := jobapi.NewClient()
+			if err != nil {
+				return err
+			}
+			epoch, err := job.GetEpoch(command.Context())
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), epoch)
+			return err
+		},
+	}
+}
+
 func newJobCommitOutputCommand() *cobra.Command {
 	var name string
 	command := &cobra.Command{

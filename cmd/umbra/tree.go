@@ -29,7 +29,7 @@ func newRootCommand(stdout io.Writer) *cobra.Command {
 			newTaskApprovalCommand("deny", "Deny tasks that need approval", false)),
 		addSubcommands(newArtifactCommand(),
 			newArtifactUploadCommand(), newArtifactDownloadCommand(), newArtifactGetCommand(), newArtifactListCommand(), newArtifactDeleteCommand()),
-		addSubcommands(newJobCommand(), newJobCheckpointCommand(), newJobCommitOutputCommand()),
+		addSubcommands(newJobCommand(), newJobCheckpointCommand(), newJobCommitOutputCommand(), newJobEpochCommand()),
 	)
 	addGroup(root, "For operators:",
 		addSubcommands(newCellCommand(), newCellListCommand(), newCellGetCommand(), newCellDrainCommand(), newCellRestoreCommand(),

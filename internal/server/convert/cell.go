@@ -46,6 +46,8 @@ func ToAPICell(cell *ledgerpb.Cell, shard uint32, now int64) *umbrav1.Cell {
 		QuarantineReason:     cell.Quarantine.GetReason(),
 		DuplicateAgent:       describeDuplicate(cell.DuplicateAgent),
 		ExecUnavailable:      cell.Agent.GetExecUnavailable(),
+		ProcessEngine:        describeEngine(cell.Agent.GetEngine()),
+		ProcessUnavailable:   cell.Agent.GetEngineUnavailable(),
 		PublisherIncarnation: telemetry.GetPublisherIncarnation(),
 		PublicationSequence:  telemetry.GetSequence(),
 	}
@@ -201,4 +203,11 @@ func (c *Checker) convertPublication(cell *umbrav1.CellTelemetry) *ledgerpb.Publ
 		InEclipse:               cell.InEclipse,
 	}
 	return &ledgerpb.Publication{Cell: cell.Cell, Platform: cell.Platform, Telemetry: telemetry, Forecast: c.convertForecast(telemetry, cell.Forecast)}
+}
+
+func describeEngine(engine *ledgerpb.Engine) string {
+	if engine == nil {
+		return ""
+	}
+	return fmt.Sprintf("%s, %d CPU features, system directories %016x", engine.Version, len(engine.CpuFeatures), engine.SystemDigest)
 }
