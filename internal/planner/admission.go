@@ -58,7 +58,6 @@ func (p *Planner) submitTask(now int64, command *ledgerpb.SubmitCommand) *ledger
 	if refusal := p.checkLiveTasks(owner); refusal != nil {
 		return refusal
 	}
-	p.searchBudget.addCredit(creditPerSubmission)
 	task, result := p.newTask(now, command)
 	displaced, refusal := p.admitWithDependencies(now, task, owner)
 	if refusal != nil {

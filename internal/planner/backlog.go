@@ -192,10 +192,6 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 		delay = min(age, w.deadlineTimer-now) / interruptedRetryDivisor
 	}
 	retry := now + max(minRetryDelay, delay)
-	if w.isRetryOptional && !p.isBacklogShort() {
-		// Cells with free load pull the task. It searches by itself only at its reservation time.
-		retry = Never
-	}
 	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
 		if changeTime > now {
 			retry = min(retry, changeTime)

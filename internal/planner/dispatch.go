@@ -86,7 +86,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 		p.resumeOverruns(now, cell)
 	}
 	wastedCost := p.committer.GetCost() - cost - usefulCost*int64(p.state.Sequence()-sequence)
-	cell.nextFillAt = now + min(wastedCost*max(fillDelayPerCost*busyCostRate, p.costRate.perMillisecond)/busyCostRate, maxFillDelay)
+	cell.nextFillAt = now + min(wastedCost*p.costRate.perMillisecond/busyCostRate, maxFillDelay)
 	return true
 }
 
@@ -129,16 +129,7 @@ func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 // speedUpTasks gives free load to the cell's throttled, suspended and uncovered tasks.
 // It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
-	if now < cell.nextSpeedUpAt {
-		p.fleet.scheduleVisit(cell, cell.nextSpeedUpAt)
-		return true
-	}
 	changeCount := 0
-	defer func() {
-		if changeCount < maxChangesPerPass && len(cell.slowedIDs) > 0 && !p.isBacklogShort() {
-			cell.nextSpeedUpAt = now + speedUpDelay
-		}
-	}()
 	var slowed []*ledgerpb.Task
 	for _, id := range cell.slowedIDs {
 		if task := p.state.Task(id); task.Move == nil && lifecycle.ComputeRemainingWork(now, task) > 0 && !ledger.IsOverrunning(task) {

@@ -89,8 +89,8 @@ type cellEntry struct {
 	// ordinal numbers the cells of a platform.
 	ordinal int
 	// nextFillAt is the earliest time at which the cell next offers its free load.
-	nextFillAt, nextSpeedUpAt int64
-	connectedAt               int64
+	nextFillAt  int64
+	connectedAt int64
 	// sweptAt is when the cell's tasks were last checked for a missing exit.
 	sweptAt int64
 	// lackedHoldersAt is the last such check at which no result of the cell could commit.
@@ -150,7 +150,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	if old == nil {
 		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
 	}
-	entry.nextFillAt, entry.nextSpeedUpAt = 0, 0
+	entry.nextFillAt = 0
 	entry.isSchedulable = ledger.IsSchedulable(record)
 	entry.validUntil = getValidity(record)
 	entry.nextLimitAt = 0

@@ -19,7 +19,7 @@ const maxTasksForAdvanceReservation = ledger.MaxTasksPerCell * 3 / 4
 
 // A search for a late window tries lateProbeCount cells. It skips every
 // second cell of a platform, so that those can still drain for a large task.
-const lateProbeCount = 4
+const lateProbeCount = 16
 
 // search finds the cell on which a task finishes first. It stops at the first
 // cell that grants the request as it was made.

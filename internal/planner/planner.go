@@ -71,7 +71,6 @@ type Planner struct {
 	costRate    costRate
 	// finishedTasks is the argument of the ExecuteWithFinished in progress.
 	finishedTasks map[string]*ledgerpb.Task
-	searchBudget  searchBudget
 
 	submissions arena.Arena[submissionBlock]
 	exits       arena.Arena[exitBlock]

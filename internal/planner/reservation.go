@@ -147,13 +147,6 @@ func (p *Planner) reserveLoad(now int64, task *ledgerpb.Task, owner *tenant) res
 // is interrupted or not small, and nothing else fits. One that needs most of a cell may then also relocate.
 func (p *Planner) considerDisplacement(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
 	task := s.task
-	if rank != classCritical && task.StartedAt == 0 {
-		// A large task may borrow, since no free load will ever fit it.
-		if !p.searchBudget.hasCredit(s.now) && (!p.fleet.isLarge(task.Spec) || p.searchBudget.credit < -maxSearchCredit) {
-			return nil
-		}
-		defer func(cost int64) { p.searchBudget.addCredit(cost - p.committer.GetCost()) }(p.committer.GetCost())
-	}
 	if s.best != nil {
 		minGain := task.Spec.Duration / minGainDivisor
 		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
