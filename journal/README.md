@@ -73,6 +73,8 @@ that the code had when they were written. Packages are below `internal/`, except
 | Bounding the heat of transfers | [transfer-heat](transfer-heat.md) | `agent` | Current |
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger` | Current |
 | Keeping the source's link full | [evacuation](evacuation.md) | `planner` | Current |
+| The search of 0.1.0, tuned | [tuned-search](tuned-search.md) | `planner` | Lost to the fluid plan |
+| How much goodput is left | [joint-bound](joint-bound.md) | `scenario` | Current |
 | What checkpoint age the fleet can afford | [checkpoint-age](checkpoint-age.md) | `planner` | Current |
 
 ## Testing
