@@ -42,6 +42,9 @@ func listPolicyDurations(policy *umbrav1.Policy) []policyDuration {
 		{"object-retention", "Retention of results and artifacts", &policy.ObjectRetention},
 		{"cell-timeout", "Silence that fences a cell", &policy.CellTimeout},
 		{"platform-timeout", "Silence that fences a platform", &policy.PlatformTimeout},
+		{"cell-reset-mtbf", "Mean time between resets of a cell", &policy.CellResetMtbf},
+		{"cell-loss-mtbf", "Mean time to the loss of a cell", &policy.CellLossMtbf},
+		{"platform-loss-mtbf", "Mean time to the loss of a platform", &policy.PlatformLossMtbf},
 	}
 }
 

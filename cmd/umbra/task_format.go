@@ -152,6 +152,9 @@ func describeCheckpoint(task *umbrav1.Task, now time.Time) string {
 		if task.Epoch == 0 || client.IsFinished(task.State) {
 			return ""
 		}
+		if len(task.RecoveryPoints) > 0 {
+			return "none yet"
+		}
 		return "none yet; the job starts again if its cell is lost"
 	}
 	description := fmt.Sprintf("%d, committed %s", checkpoint.Sequence, formatDistance(checkpoint.CommittedAt, now))
@@ -230,6 +233,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	rows.addField("Started", formatTimeFrom(task.StartedAt, now))
 	rows.addField("Finished", formatTimeFrom(task.FinishedAt, now))
 	rows.addField("Checkpoint", describeCheckpoint(task, now))
+	addRecoveryRows(rows, task, now)
 	if count := task.Checkpoint.GetOutputCount(); count > 0 {
 		rows.addField("Outputs", fmt.Sprint(count, " committed"))
 	}

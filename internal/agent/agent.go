@@ -144,7 +144,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
-		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), ProtocolVersion: ledger.AgentProtocol,
+		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), SupportsRecoveryPoints: true, ProtocolVersion: ledger.AgentProtocol,
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
 	}
 	storageBytes, memoryBytes, err := measureCapacity(a.DataDirectory)

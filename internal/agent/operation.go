@@ -44,7 +44,7 @@ func (c *cell) runOperation(ctx context.Context, operation *core.Operation) core
 		if operation.KeepsLogs {
 			release = c.store.ReleaseAllButLogs
 		}
-		err = c.releaseVersions(id, nil, func() error { return release(id) })
+		err = c.releaseVersions(id, func(checkpoint.Version) bool { return true }, func() error { return release(id) })
 	}
 	if err != nil {
 		result.Status, result.Message = classifyError(err), err.Error()
@@ -179,14 +179,16 @@ func (c *cell) checkCopy(ctx context.Context, operation *core.Operation) error {
 	return nil
 }
 
-// releaseOlderVersions deletes what the acknowledged version, which is stored,
+// releaseOlderVersions deletes what the operation's version, which is stored,
 // supersedes. A failure costs only space, until the next version.
 func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operation) {
 	if operation.KeepsVersions {
 		return
 	}
 	id, version := checkpoint.ObjectID(operation.ID), getVersion(operation.Content)
-	err := c.releaseVersions(id, &version, func() error { return c.store.ReleaseBefore(ctx, id, version) })
+	retained := getVersion(operation.Retained)
+	isReleased := func(stored checkpoint.Version) bool { return stored.Compare(version) < 0 && stored != retained }
+	err := c.releaseVersions(id, isReleased, func() error { return c.store.ReleaseBefore(ctx, id, version, retained) })
 	if operation.IsFinal && len(operation.Content.StateTree) == 0 {
 		err = errors.Join(err, c.store.ReleaseState(ctx, id))
 	}
@@ -195,12 +197,11 @@ func (c *cell) releaseOlderVersions(ctx context.Context, operation *core.Operati
 	}
 }
 
-// releaseVersions announces that release deletes the versions before oldest, or
-// all if oldest is nil, and calls it.
-func (c *cell) releaseVersions(id checkpoint.ObjectID, oldest *checkpoint.Version, release func() error) error {
+// releaseVersions announces that release deletes the versions that isReleased selects, and calls it.
+func (c *cell) releaseVersions(id checkpoint.ObjectID, isReleased func(checkpoint.Version) bool, release func() error) error {
 	snapshots, err := c.store.ListSnapshots(id)
 	for _, snapshot := range snapshots {
-		if oldest == nil || snapshot.Version.Compare(*oldest) < 0 {
+		if isReleased(snapshot.Version) {
 			c.recordCopyEvent(umbrav1.JobEventKind_JOB_EVENT_KIND_COPY_RELEASED, snapshot)
 		}
 	}

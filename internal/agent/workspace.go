@@ -112,11 +112,11 @@ func (w *workspace) prepareArrival(ctx context.Context, operation *core.Operatio
 	return errors.Join(err, w.stageInputs(ctx, operation.Task))
 }
 
-// startInstance restores the task's checkpoint, and returns what it restored.
+// startInstance restores the task's resume point, and returns what it restored.
 func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*ledgerpb.Content, error) {
 	c := w.cell
 	c.reachPoint(ctx, fault.PointTransferred, w.arrival)
-	restored, err := w.restoreDirectories(ctx, task.Checkpoint)
+	restored, err := w.restoreDirectories(ctx, ledger.GetResumePoint(task))
 	if err == nil {
 		err = w.stageInputs(ctx, task)
 	}
@@ -131,7 +131,7 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 		}
 	}
 	c.applyInput(func(int64) { w.epoch = task.Epoch })
-	w.job.Task, w.resumeWork = task, task.Checkpoint.GetWorkDone()
+	w.job.Task, w.resumeWork = task, ledger.GetResumePoint(task).GetWorkDone()
 	w.instance, err = jobDriver.Start(ctx, w.job)
 	if driver.IsExhaustion(err) {
 		return nil, err
@@ -143,14 +143,14 @@ func (w *workspace) startInstance(ctx context.Context, task *ledgerpb.Task) (*le
 	return restored, nil
 }
 
-func (w *workspace) restoreDirectories(ctx context.Context, acknowledged *ledgerpb.Checkpoint) (restored *ledgerpb.Content, err error) {
+func (w *workspace) restoreDirectories(ctx context.Context, saved *ledgerpb.Checkpoint) (restored *ledgerpb.Content, err error) {
 	if err := w.cell.agent.Disk.CheckWrite(); err != nil {
 		return nil, err
 	}
-	if content := acknowledged.GetContent(); ledger.HasData(content) {
+	if content := saved.GetContent(); ledger.HasData(content) {
 		snapshot, err := w.cell.findSnapshot(checkpoint.ObjectID(w.taskID), content)
 		restorers, resumePoint := w.restorers[:], snapshot.Version
-		if acknowledged.IsStateAbandoned {
+		if saved.IsStateAbandoned {
 			restorers, resumePoint = restorers[1:], checkpoint.Version{}
 			err = errors.Join(err, checkpoint.RemoveTree(w.job.StateDirectory))
 		}
@@ -178,6 +178,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 	isPrecopy := operation.Purpose == core.PurposePrecopy
 	if isPrecopy || operation.Purpose == core.PurposeHandoff {
 		c.reachPoint(ctx, fault.PointReserved, task)
+	}
+	if follower, isFollower := w.instance.(driver.RecordFollower); isFollower {
+		follower.SetRecord(task)
 	}
 	if operation.HasFailed && task.Spec.Exec != nil {
 		if result.SuspectedCellFault, err = w.findSpaceShortage(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -18,12 +19,12 @@ const (
 	maxSmallPackBytes = targetPackBytes / 4
 )
 
-// ReleaseBefore deletes the versions older than oldest, and compacts the rest.
+// ReleaseBefore deletes the versions older than oldest, except retained, and compacts the rest.
 // Like every release, it neither waits for nor disturbs operations in progress:
 // their chunks are deleted when the last of them ends.
-func (s *Store) ReleaseBefore(ctx context.Context, id ObjectID, oldest Version) error {
+func (s *Store) ReleaseBefore(ctx context.Context, id ObjectID, oldest Version, retained ...Version) error {
 	o := s.acquireObject(id)
-	removedCount, err := o.removeVersions(func(version Version) bool { return version.Compare(oldest) < 0 })
+	removedCount, err := o.removeVersions(func(version Version) bool { return version.Compare(oldest) < 0 && !slices.Contains(retained, version) })
 	if removedCount > 0 {
 		o.requestSweep()
 		err = errors.Join(err, o.compact(ctx))

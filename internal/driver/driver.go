@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -42,10 +43,10 @@ func IsExhaustion(err error) bool {
 
 // ComputeDirtyShare returns the share of its state that a job is declared to
 // rewrite while it does work microjoules. The share may exceed 1. The declaration
-// is per granted interval, which is also what the planner admits.
+// is per interval at which the state leaves the cell, which is also what the planner admits.
 func ComputeDirtyShare(task *ledgerpb.Task, work int64) float64 {
 	spec := task.Spec
-	intervalWork := spec.Power * cmp.Or(task.CheckpointInterval, spec.Duration)
+	intervalWork := spec.Power * cmp.Or(ledger.GetReplicationInterval(task), spec.Duration)
 	return float64(spec.DirtyMillionths) * float64(work) / (1e6 * float64(max(1, intervalWork)))
 }
 
@@ -61,7 +62,7 @@ type Driver interface {
 // except for those of scratch files and logs, and removes them all after Instance.Stop.
 type Job struct {
 	// Task is the record that created the instance, with its Spec and Epoch.
-	// Task.Checkpoint, which is nil on a first start, is what the state and
+	// Its resume point, which is nil on a first start, is what the state and
 	// result directories were restored from.
 	Task *ledgerpb.Task
 	// StateDirectory is the job's working directory. Checkpoints contain it.
@@ -150,6 +151,12 @@ type Imaging interface {
 	// DescribeImage returns the image that the last Pause left in a consistent state, or nil.
 	// If that Pause could not save one, failure says why.
 	DescribeImage() (image *ledgerpb.Image, failure string)
+}
+
+// RecordFollower is an Instance that depends on its task's current record.
+type RecordFollower interface {
+	// SetRecord is called before each Pause.
+	SetRecord(task *ledgerpb.Task)
 }
 
 // Usage is what one instance has used of its host.

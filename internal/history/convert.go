@@ -86,17 +86,20 @@ func (c Converter) ConvertCommit(commit *umbrav1.Commit, received time.Duration)
 }
 
 func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
-	checkpoint := task.Checkpoint
 	return TaskRecord{
 		TaskKey: TaskKey{task.Tenant, task.RequestId}, Status: c.ConvertStatus(task),
 		Reservation: convertAll(task.Reservation, c.convertSegment),
 		MoveTarget:  task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
-		Checkpoint: Checkpoint{
-			Version: Version{checkpoint.GetEpoch(), checkpoint.GetSequence()}, HasState: checkpoint.GetStateDigest() != "",
-			Holders: checkpoint.GetHolders(), OutputCount: checkpoint.GetOutputCount(),
-			NewOutputs: convertAll(checkpoint.GetNewOutputs(), func(output *umbrav1.Output) Output { return Output{output.Name, output.Digest} }),
-		},
+		Checkpoint: convertCheckpoint(task.Checkpoint), Points: convertAll(task.RecoveryPoints, convertCheckpoint),
+	}
+}
+
+func convertCheckpoint(checkpoint *umbrav1.Checkpoint) Checkpoint {
+	return Checkpoint{
+		Version: Version{checkpoint.GetEpoch(), checkpoint.GetSequence()}, HasState: checkpoint.GetStateDigest() != "",
+		Holders: checkpoint.GetHolders(), OutputCount: checkpoint.GetOutputCount(),
+		NewOutputs: convertAll(checkpoint.GetNewOutputs(), func(output *umbrav1.Output) Output { return Output{output.Name, output.Digest} }),
 	}
 }
 

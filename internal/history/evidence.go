@@ -94,6 +94,12 @@ func (t *taskEvidence) addRevision(position Position, revision *TaskRecord) {
 	if revision.State == StateSucceeded {
 		t.requireEvent(evidence{JobExited, previous.Cell, Version{Epoch: revision.Epoch}}, position)
 	}
+	if point := revision.GetResumePoint(); len(revision.Points) > 0 && !previous.hasPoint(point.Version) {
+		t.requireEvent(evidence{JobCaptured, previous.Cell, point.Version}, position)
+		for _, holder := range point.Holders {
+			t.requireEvent(evidence{JobCopyVerified, holder, point.Version}, position)
+		}
+	}
 	checkpoint := revision.Checkpoint
 	if checkpoint.Version == previous.Checkpoint.Version {
 		return

@@ -17,6 +17,7 @@ func (t *taskChecker) checkInstances() {
 	previous := &Revision{}
 	for _, revision := range t.Revisions {
 		t.checkEpoch(previous, revision)
+		t.checkPoints(previous, revision)
 		if revision.Checkpoint.Version != previous.Checkpoint.Version {
 			t.checkCheckpoint(previous, revision)
 		} else if revision.Checkpoint.OutputCount != previous.Checkpoint.OutputCount {
@@ -52,7 +53,7 @@ func (t *taskChecker) checkEpoch(previous, revision *Revision) {
 		t.report(RuleEpochOrder, revision.Received, "%s on %q under epoch %d follows %s on %q under epoch %d",
 			revision.State, revision.Cell, revision.Epoch, previous.State, previous.Cell, previous.Epoch)
 	}
-	checkpoint := revision.Checkpoint
+	checkpoint := revision.GetResumePoint()
 	if isTransfer && checkpoint.HasState && !slices.Contains(checkpoint.Holders, revision.Cell) {
 		t.report(RuleUnverifiedCopy, revision.Received, "the job moved to %s, but the holders of checkpoint %v are %v",
 			revision.Cell, checkpoint.Version, checkpoint.Holders)
@@ -95,12 +96,10 @@ func (t *taskChecker) checkCheckpoint(previous, revision *Revision) {
 		t.report(RuleOutputMismatch, at, "checkpoint %v adds %d outputs, but the count went from %d to %d",
 			checkpoint.Version, len(checkpoint.NewOutputs), previous.Checkpoint.OutputCount, checkpoint.OutputCount)
 	}
-	if t.requiresEvidence(previous.Cell, revision) {
-		staged := t.getStagedOutputs(previous.Checkpoint.Version, checkpoint.Version)
-		if len(staged) != addedCount || !slices.Equal(staged[max(0, addedCount-maxListedOutputs):], checkpoint.NewOutputs) {
-			t.report(RuleOutputMismatch, at, "checkpoint %v committed the outputs %v, but the job staged %v", checkpoint.Version, checkpoint.NewOutputs, staged)
-		}
+	if !t.descendsFrom(checkpoint.Version, previous.Checkpoint.Version) {
+		t.report(RuleCheckpointLost, at, "checkpoint %v does not descend from checkpoint %v", checkpoint.Version, previous.Checkpoint.Version)
 	}
+	t.checkOutputs(previous, revision, addedCount)
 	if checkpoint.HasState || len(checkpoint.Holders) > 0 {
 		t.checkCopies(previous.Cell, revision)
 	}
@@ -126,16 +125,23 @@ func (t *taskChecker) checkCopies(source string, revision *Revision) {
 		if holder == source || state == CellReady || state == CellUnreachable || state == CellQuarantined {
 			cells[holder], platforms[platform] = true, true
 		}
-		verified := t.findEvent(JobCopyVerified, holder, checkpoint.Version)
-		isLate := verified != nil && verified.Time > revision.Received+clockTolerance
-		if (verified == nil || isLate) && t.requiresEvidence(holder, revision) {
-			t.report(RuleUnverifiedCopy, revision.Received, "checkpoint %v was acknowledged before its holder %s verified it", checkpoint.Version, holder)
-		}
 	}
+	t.checkVerification(checkpoint, revision)
 	ready := t.run.health.countReady(revision.Position)
 	if len(cells) < max(1, min(requiredCopies, ready.cellCount)) || len(platforms) < min(requiredPlatforms, ready.platformCount) {
 		t.report(RuleInsufficientCopies, revision.Received, "the holders %v of checkpoint %v are %d healthy cells on %d platforms, of %d on %d",
 			checkpoint.Holders, checkpoint.Version, len(cells), len(platforms), ready.cellCount, ready.platformCount)
+	}
+}
+
+// checkVerification checks that each holder of a checkpoint or recovery point had verified it before revision recorded it.
+func (t *taskChecker) checkVerification(checkpoint Checkpoint, revision *Revision) {
+	for _, holder := range checkpoint.Holders {
+		verified := t.findEvent(JobCopyVerified, holder, checkpoint.Version)
+		isLate := verified != nil && verified.Time > revision.Received+clockTolerance
+		if (verified == nil || isLate) && t.requiresEvidence(holder, revision) {
+			t.report(RuleUnverifiedCopy, revision.Received, "checkpoint %v was recorded before its holder %s verified it", checkpoint.Version, holder)
+		}
 	}
 }
 
@@ -162,7 +168,7 @@ func (t *taskChecker) checkSuccess(previous, revision *Revision) {
 	}
 }
 
-// checkStart checks that the ledger issued the instance, and that it resumed from the checkpoint that came with its epoch.
+// checkStart checks that the ledger issued the instance, and that it resumed from the resume point that came with its epoch.
 func (t *taskChecker) checkStart(start *JobEvent) {
 	issuer := t.findIssuer(start.Epoch)
 	if issuer == nil || issuer.Cell != start.Cell {
@@ -172,7 +178,7 @@ func (t *taskChecker) checkStart(start *JobEvent) {
 	if findFirst(t.Events, func(event *JobEvent) bool { return event.Kind == JobStarted && event.Epoch == start.Epoch }) != start {
 		t.report(RuleUnissuedInstance, start.Time, "a second instance started under epoch %d", start.Epoch)
 	}
-	expected := issuer.Checkpoint.Version
+	expected := issuer.GetResumePoint().Version
 	if start.Sequence != expected.Sequence {
 		t.report(RuleWrongResume, start.Time, "epoch %d resumed from checkpoint sequence %d, expected checkpoint %v", start.Epoch, start.Sequence, expected)
 		return

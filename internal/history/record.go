@@ -209,12 +209,14 @@ type TaskRecord struct {
 	Status
 	Reservation []Segment `json:"reservation,omitempty"`
 	// MoveReservation is on MoveTarget.
-	MoveTarget      string        `json:"move_target,omitempty"`
-	MoveReservation []Segment     `json:"move_reservation,omitempty"`
-	MoveCount       uint32        `json:"move_count,omitempty"`
-	Checkpoint      Checkpoint    `json:"checkpoint,omitzero"`
-	FinishedAt      time.Duration `json:"finished_at,omitempty"`
-	Failure         string        `json:"failure,omitempty"`
+	MoveTarget      string     `json:"move_target,omitempty"`
+	MoveReservation []Segment  `json:"move_reservation,omitempty"`
+	MoveCount       uint32     `json:"move_count,omitempty"`
+	Checkpoint      Checkpoint `json:"checkpoint,omitzero"`
+	// Points lists the recovery points, oldest first.
+	Points     []Checkpoint  `json:"points,omitempty"`
+	FinishedAt time.Duration `json:"finished_at,omitempty"`
+	Failure    string        `json:"failure,omitempty"`
 }
 
 // Segment is a constant reservation over [Start, End).

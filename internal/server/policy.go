@@ -10,6 +10,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner"
+	"github.com/kobalt-orbital/umbra/internal/planner/replication"
 	"github.com/kobalt-orbital/umbra/internal/server/convert"
 	"github.com/kobalt-orbital/umbra/internal/server/quota"
 	"github.com/kobalt-orbital/umbra/internal/server/serverpb"
@@ -48,6 +49,7 @@ func addPolicyDefaults(policy *ledgerpb.Policy) *ledgerpb.Policy {
 	resolved := &ledgerpb.Policy{
 		TaskRetention: store.DefaultTaskRetention.Milliseconds(), ObjectRetention: planner.DefaultObjectRetention,
 		CellTimeout: planner.DefaultCellTimeout, PlatformTimeout: planner.DefaultPlatformTimeout,
+		CellResetMtbf: replication.DefaultCellResetMTBF, CellLossMtbf: replication.DefaultCellLossMTBF, PlatformLossMtbf: replication.DefaultPlatformLossMTBF,
 		DefaultQuota: planner.AddQuotaDefaults(nil, policy), HistoryLimit: store.DefaultHistoryLimit,
 	}
 	proto.Merge(resolved, policy)

@@ -25,6 +25,8 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
 // mismatchExitCode is the exit code of a job whose restored state is wrong.
@@ -52,6 +54,10 @@ type instance struct {
 	isReady bool
 	// next is the output to stage next, with the WorkDone of the previous one.
 	next chainRecord
+	// record is the latest of the task, whose interval sets the rate of the writes.
+	record *ledgerpb.Task
+	// rewrittenCount counts the extents that the instance has rewritten, and the fraction of the next one that is due.
+	rewrittenCount float64
 }
 
 // Start returns at once. The instance writes or verifies its state in the background.
@@ -59,9 +65,9 @@ func (Driver) Start(_ context.Context, job driver.Job) (driver.Instance, error) 
 	ctx, stop := context.WithCancel(context.Background())
 	task := job.Task
 	i := &instance{
-		job: job, stop: stop,
+		job: job, stop: stop, record: task,
 		state: stateFile{path: filepath.Join(job.StateDirectory, "state"), size: task.Spec.StateBytes, taskID: task.Id, epoch: task.Epoch},
-		next:  chainRecord{Index: task.Checkpoint.GetOutputCount(), Epoch: task.Epoch},
+		next:  chainRecord{Index: ledger.GetResumePoint(task).GetOutputCount(), Epoch: task.Epoch},
 	}
 	i.mutex.Lock()
 	go func() {
@@ -98,7 +104,7 @@ func (i *instance) verifyState(ctx context.Context) error {
 		return err
 	}
 	digest := computeDigest(content)
-	if committed := i.job.Task.Checkpoint.NewOutputs; len(committed) > 0 && committed[len(committed)-1].Digest != digest {
+	if committed := ledger.GetResumePoint(i.job.Task).NewOutputs; len(committed) > 0 && committed[len(committed)-1].Digest != digest {
 		return fmt.Errorf("%w: restored output %s has digest %s, expected %s",
 			driver.ErrJobFailed, filepath.Base(path), digest, committed[len(committed)-1].Digest)
 	}
@@ -110,6 +116,7 @@ func (i *instance) verifyState(ctx context.Context) error {
 		return fmt.Errorf("%w: restored state has digest %s, expected %s", driver.ErrJobFailed, actual, last.State)
 	}
 	i.next.Previous, i.next.WorkDone = digest, last.WorkDone
+	i.rewrittenCount = extentCount * driver.ComputeDirtyShare(i.record, last.WorkDone)
 	return nil
 }
 
@@ -117,9 +124,11 @@ func (i *instance) getOutputPath(index uint64) string {
 	return filepath.Join(i.job.ResultDirectory, driver.OutputDirectoryName, fmt.Sprintf("chain-%06d.json", index))
 }
 
-// countWrittenExtents returns how many extents the job has written, the initial ones included, after work.
-func (i *instance) countWrittenExtents(work int64) int64 {
-	return extentCount + int64(extentCount*driver.ComputeDirtyShare(i.job.Task, work))
+// SetRecord implements driver.RecordFollower.
+func (i *instance) SetRecord(task *ledgerpb.Task) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.record = task
 }
 
 // Pause rewrites the extents that workDone makes due, and stages an output. After
@@ -133,8 +142,9 @@ func (i *instance) Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output
 	if workDone <= i.next.WorkDone && i.next.Index > 0 {
 		return nil, nil
 	}
-	end := i.countWrittenExtents(workDone)
-	if err := i.state.writeExtents(ctx, max(i.countWrittenExtents(i.next.WorkDone), end-extentCount), end); err != nil {
+	rewrittenCount := i.rewrittenCount + extentCount*driver.ComputeDirtyShare(i.record, workDone-i.next.WorkDone)
+	end := extentCount + int64(rewrittenCount)
+	if err := i.state.writeExtents(ctx, max(extentCount+int64(i.rewrittenCount), end-extentCount), end); err != nil {
 		return nil, err
 	}
 	staged := i.next
@@ -149,6 +159,7 @@ func (i *instance) Pause(ctx context.Context, workDone int64) ([]*umbrav1.Output
 		return nil, err
 	}
 	output := &umbrav1.Output{Name: filepath.Base(path), SizeBytes: int64(len(content)), Digest: computeDigest(content)}
+	i.rewrittenCount = rewrittenCount
 	i.next = chainRecord{Index: staged.Index + 1, Epoch: staged.Epoch, WorkDone: workDone, Previous: output.Digest}
 	return []*umbrav1.Output{output}, nil
 }

@@ -101,7 +101,7 @@ func isWorkSaved(lastOnCell *history.Revision, later []*history.Revision, endTim
 			return false
 		}
 	}
-	return later[0].State == history.StateSucceeded || later[0].Checkpoint.Version != lastOnCell.Checkpoint.Version
+	return later[0].State == history.StateSucceeded || isNewResumePoint(lastOnCell, later[0])
 }
 
 func (b *builder) observeEvacuatedCell(cell *history.Cell) {

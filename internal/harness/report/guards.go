@@ -49,6 +49,8 @@ type Guards struct {
 	CheckpointAgeSeconds Distribution `json:"checkpoint_age_seconds"`
 	// RecomputedWattSeconds is the reserved work that fenced instances did between the capture of their last checkpoint and their death.
 	RecomputedWattSeconds float64 `json:"recomputed_watt_seconds"`
+	// LostSecondsByFault is the run time that a job with state repeated after its cell was killed, by the fault's action.
+	LostSecondsByFault map[string]Distribution `json:"lost_seconds_by_fault"`
 }
 
 // Service is how well a group of tasks was served. Cancelled tasks are left out.
@@ -73,6 +75,7 @@ func (f fraction) getShare() *float64 { return computeShare(f.heldCount, f.tried
 
 type guardCounts struct {
 	Guards
+	losses                                                       map[string]*samples
 	quality                                                      quality.Counter
 	total                                                        Service
 	tenants                                                      map[string]*Service
@@ -81,7 +84,7 @@ type guardCounts struct {
 }
 
 func newGuardCounts() guardCounts {
-	return guardCounts{tenants: map[string]*Service{}, Guards: Guards{
+	return guardCounts{losses: map[string]*samples{}, tenants: map[string]*Service{}, Guards: Guards{
 		FirstOutcomes: map[string]int{}, FinalStates: map[string]int{},
 		GoodputByPriority: map[string]*Service{}, GoodputBySize: map[string]*Service{},
 	}}
@@ -116,7 +119,13 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	g.decisions.add(float64(last.Decision.Version))
 	g.moves.add(float64(last.MoveCount))
 	g.observeCheckpointAges(revisions, request)
-	g.RecomputedWattSeconds += computeRecomputedWork(task, revisions, faults)
+	visitRecomputedWork(task, revisions, faults, func(last *history.Revision, end time.Duration, wattSeconds float64) {
+		g.RecomputedWattSeconds += wattSeconds
+		if action := findFatalFault(last, end, faults); action != "" && request.StateBytes > 0 {
+			g.losses[action] = cmp.Or(g.losses[action], &samples{})
+			g.losses[action].add(wattSeconds * 1000 / float64(request.Power))
+		}
+	})
 	if last.State == history.StateCancelled {
 		return
 	}
@@ -176,7 +185,7 @@ func (g *guardCounts) observeCheckpointAges(revisions []*history.Revision, reque
 	var resumePointTime time.Duration
 	previous := &history.Revision{}
 	for _, revision := range revisions {
-		if revision.Checkpoint.Version != previous.Checkpoint.Version || revision.Epoch != previous.Epoch || revision.IsFinished() {
+		if isNewResumePoint(previous, revision) || revision.Epoch != previous.Epoch || revision.IsFinished() {
 			if previous.IsStarted() && request.StateBytes > 0 {
 				g.checkpoints.add((revision.Time - resumePointTime).Seconds())
 			}
@@ -194,6 +203,10 @@ func (g *guardCounts) summarize() Guards {
 	guards.DecisionsPerTask, guards.MovesPerTask = g.decisions.summarize(), g.moves.summarize()
 	guards.TimeToStartSeconds, guards.RejectionNoticeSeconds = g.startDelays.summarize(), g.rejectionNotices.summarize()
 	guards.CheckpointAgeSeconds = g.checkpoints.summarize()
+	guards.LostSecondsByFault = map[string]Distribution{}
+	for action, losses := range g.losses {
+		guards.LostSecondsByFault[action] = losses.summarize()
+	}
 	for _, services := range []map[string]*Service{g.tenants, g.GoodputByPriority, g.GoodputBySize} {
 		for service := range maps.Values(services) {
 			service.Share = computeShare(service.FinishedWattSeconds, service.RequestedWattSeconds)

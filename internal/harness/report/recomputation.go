@@ -7,34 +7,55 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/history"
 )
 
-// computeRecomputedWork returns the watt-seconds that a task reserved for work which
-// a later instance must repeat: for each instance that ended without a final
-// checkpoint, from the capture of its resume point until it stopped running.
-func computeRecomputedWork(task *history.Task, revisions []*history.Revision, faults []history.Fault) (wattSeconds float64) {
-	var resumePointTime time.Duration
-	previous := &history.Revision{}
-	for index, revision := range revisions {
-		isSaved := revision.Checkpoint.Version != previous.Checkpoint.Version
-		isNewEpoch := revision.Epoch != previous.Epoch
-		hasEnded := previous.IsStarted() && (isNewEpoch || !revision.IsStarted())
-		if hasEnded && !isSaved && !revision.IsFinished() {
-			unsaved := history.Interval{Start: resumePointTime, End: revision.Time}
+// visitRecomputedWork calls visit for each instance of the task that ended before the task did. wattSeconds is the reserved
+// work that a later instance must repeat: from the capture of the last version that survived until the instance stopped running.
+func visitRecomputedWork(task *history.Task, revisions []*history.Revision, faults []history.Fault, visit func(last *history.Revision, end time.Duration, wattSeconds float64)) {
+	issuerIndex := 0
+	for index := 1; index < len(revisions); index++ {
+		previous, revision := revisions[index-1], revisions[index]
+		if previous.IsStarted() && revision.IsStarted() && revision.Epoch == previous.Epoch {
+			continue
+		}
+		if previous.IsStarted() && !revision.IsFinished() {
+			unsaved := history.Interval{Start: findSaveTime(task, revisions[issuerIndex:], previous.Epoch), End: revision.Time}
 			unsaved.End = findInstanceEnd(task, previous, unsaved, faults)
-			wattSeconds += sumReservedWork(revisions[:index+1], unsaved)
+			visit(previous, unsaved.End, sumReservedWork(revisions[:index+1], unsaved))
 		}
-		switch {
-		case revision.IsStarted() && (isNewEpoch || !previous.IsStarted()):
-			resumePointTime = findEventTime(task, revision.Time, func(event *history.JobEvent) bool {
-				return event.Kind == history.JobStarted && event.Epoch == revision.Epoch
-			})
-		case isSaved:
-			resumePointTime = findEventTime(task, revision.Time, func(event *history.JobEvent) bool {
-				return event.Kind == history.JobCaptured && event.Version == revision.Checkpoint.Version
-			})
-		}
-		previous = revision
+		issuerIndex = index
 	}
-	return wattSeconds
+}
+
+// findSaveTime returns up to when the work of the instance with the given epoch has survived. revisions begins with the one that created it.
+func findSaveTime(task *history.Task, revisions []*history.Revision, epoch uint64) time.Duration {
+	var surviving history.Version
+	for _, revision := range revisions {
+		if version := revision.GetResumePoint().Version; !revision.IsFinished() && version.Epoch <= epoch {
+			surviving = version
+		}
+	}
+	if surviving.Epoch < epoch || surviving == revisions[0].GetResumePoint().Version {
+		return findEventTime(task, revisions[0].Time, func(event *history.JobEvent) bool { return event.Kind == history.JobStarted && event.Epoch == epoch })
+	}
+	recorder := revisions[slices.IndexFunc(revisions, func(revision *history.Revision) bool { return revision.GetResumePoint().Version == surviving })]
+	return findEventTime(task, recorder.Time, func(event *history.JobEvent) bool {
+		return event.Kind == history.JobCaptured && event.Version == surviving
+	})
+}
+
+// isNewResumePoint reports whether revision adds a checkpoint or a recovery point to previous.
+func isNewResumePoint(previous, revision *history.Revision) bool {
+	old, version := previous.GetResumePoint().Version, revision.GetResumePoint().Version
+	return version.Epoch > old.Epoch || version.Epoch == old.Epoch && version.Sequence > old.Sequence
+}
+
+// findFatalFault returns the action of the fault that killed the instance of revision, which last ran at end, or "".
+func findFatalFault(revision *history.Revision, end time.Duration, faults []history.Fault) string {
+	for _, fault := range faults {
+		if fault.IsRestart && fault.Start == end && slices.Contains(fault.Nodes, revision.Cell) {
+			return fault.Action
+		}
+	}
+	return ""
 }
 
 // findEventTime returns fallback if no event matches, as when a cell died before it had reported one.

@@ -68,6 +68,9 @@ func MergePolicy(current *ledgerpb.Policy, update *umbrav1.Policy) (*ledgerpb.Po
 	c.mergeDuration("policy.object_retention", update.ObjectRetention, &merged.ObjectRetention)
 	c.mergeDuration("policy.cell_timeout", update.CellTimeout, &merged.CellTimeout)
 	c.mergeDuration("policy.platform_timeout", update.PlatformTimeout, &merged.PlatformTimeout)
+	c.mergeDuration("policy.cell_reset_mtbf", update.CellResetMtbf, &merged.CellResetMtbf)
+	c.mergeDuration("policy.cell_loss_mtbf", update.CellLossMtbf, &merged.CellLossMtbf)
+	c.mergeDuration("policy.platform_loss_mtbf", update.PlatformLossMtbf, &merged.PlatformLossMtbf)
 	return merged, c.err
 }
 
@@ -90,6 +93,9 @@ func ToAPIPolicy(policy *ledgerpb.Policy) *umbrav1.Policy {
 		ObjectRetention:        toDuration(policy.ObjectRetention),
 		CellTimeout:            toDuration(policy.CellTimeout),
 		PlatformTimeout:        toDuration(policy.PlatformTimeout),
+		CellResetMtbf:          toDuration(policy.CellResetMtbf),
+		CellLossMtbf:           toDuration(policy.CellLossMtbf),
+		PlatformLossMtbf:       toDuration(policy.PlatformLossMtbf),
 		DefaultQuota:           ToAPIQuota(policy.DefaultQuota),
 		HistoryLimitBytes:      new(policy.HistoryLimit),
 	}

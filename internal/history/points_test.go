@@ -1,0 +1,63 @@
+package history
+
+import (
+	"maps"
+	"slices"
+	"testing"
+)
+
+// handOffAsPoint makes the job's move commit its second version as a recovery point on the source and
+// the target. The next instance's result then commits that version's output together with its own.
+func (f *fixture) handOffAsPoint() {
+	moved, finished := f.getJob(2), f.getJob(3)
+	point := moved.Checkpoint
+	point.Holders, point.NewOutputs = []string{"p0-c0", "p1-c0"}, nil
+	result, own := Version{2, 3}, Output{"tile-3", "cd"}
+	finished.Checkpoint = Checkpoint{Version: result, OutputCount: 3, NewOutputs: append(slices.Clone(moved.Checkpoint.NewOutputs), own)}
+	moved.Checkpoint, moved.Points = f.getJob(1).Checkpoint, []Checkpoint{point}
+	f.getEvent(JobExited, "p1-c0", result).Outputs = []Output{own}
+}
+
+// discardPoint has the second instance resume from the checkpoint, so that the recovery point's branch is discarded.
+func (f *fixture) discardPoint() {
+	moved := f.getJob(2)
+	moved.Points = nil
+	start := f.getEvent(JobStarted, "p1-c0", Version{2, 2})
+	start.Sequence, start.StateDigest = 1, "state-1"
+}
+
+func TestCheckFollowsBranchesOfRecoveryPoints(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*fixture)
+		expected Rule
+	}{
+		"the point's output commits with a later checkpoint": {func(*fixture) {}, ""},
+		"a discarded branch commits nothing": {func(f *fixture) {
+			f.discardPoint()
+			finished := &f.getJob(3).Checkpoint
+			finished.OutputCount, finished.NewOutputs = 2, finished.NewOutputs[1:]
+		}, ""},
+		"a discarded branch's output commits": {(*fixture).discardPoint, RuleOutputMismatch},
+		"the point's output is skipped": {func(f *fixture) {
+			finished := &f.getJob(3).Checkpoint
+			finished.OutputCount, finished.NewOutputs = 2, finished.NewOutputs[1:]
+		}, RuleOutputMismatch},
+		"the point commits its output":        {func(f *fixture) { f.getJob(2).Checkpoint.OutputCount++ }, RuleOutputMismatch},
+		"the instance ignores the point":      {func(f *fixture) { f.getEvent(JobStarted, "p1-c0", Version{2, 2}).Sequence = 1 }, RuleWrongResume},
+		"the point precedes the checkpoint":   {func(f *fixture) { f.getJob(2).Points[0].Sequence = 0 }, RuleWrongResume},
+		"the point comes from another epoch":  {func(f *fixture) { f.getJob(2).Points[0].Epoch = 2 }, RuleStaleCommit},
+		"the target does not hold the point":  {func(f *fixture) { f.getJob(2).Points[0].Holders = []string{"p0-c0"} }, RuleUnverifiedCopy},
+		"a holder has not verified the point": {func(f *fixture) { f.getEvent(JobCopyVerified, "p1-c0", Version{1, 2}).Sequence = 9 }, RuleUnverifiedCopy},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result := checkFixture(t, func(f *fixture) {
+				f.handOffAsPoint()
+				test.change(f)
+			})
+
+			if test.expected == "" && len(result.Violations) > 0 || test.expected != "" && result.FindingCounts[test.expected] == 0 {
+				t.Errorf("broken rules = %v, expected %q", slices.Collect(maps.Keys(result.FindingCounts)), test.expected)
+			}
+		})
+	}
+}
