@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"slices"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
@@ -16,7 +17,9 @@ const maxFilterRequestIDs = 1000
 
 // taskBlock allocates the usual messages of a task at once.
 type taskBlock struct {
-	task umbrav1.Task
+	// losses holds the three that a started task shows.
+	losses [3]durationpb.Duration
+	task   umbrav1.Task
 	decisionBlock
 }
 
@@ -78,6 +81,9 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 	}
 	if verdict := task.Verdict; verdict != nil {
 		converted.Verdict = &umbrav1.Verdict{Approved: verdict.Approved, Approver: verdict.Approver, DecidedAt: ToTimestamp(verdict.DecidedAt)}
+	}
+	if ledger.IsStarted(task) || task.Recovery != nil {
+		block.convertRecovery(task, now)
 	}
 	if move := task.Move; move != nil {
 		converted.Move = &umbrav1.Move{
