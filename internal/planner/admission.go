@@ -81,7 +81,7 @@ func checkPins(now, deadline int64) *ledgerpb.Result {
 
 // checkLiveTasks returns the refusal of one more live task of owner, or nil.
 func (p *Planner) checkLiveTasks(owner *tenant) *ledgerpb.Result {
-	if limit := max(0, p.getQuota(owner.name).liveTasks); owner.countQuotaTasks() >= limit {
+	if limit := max(0, owner.limits.liveTasks); owner.countQuotaTasks() >= limit {
 		p.noteShortfall(owner.name, shortfall{taskCount: 1})
 		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "tenant %q has %d unfinished tasks, which count as %d by the size of their specs, limit %d",
 			owner.name, owner.liveTasks, owner.countQuotaTasks(), limit)
@@ -117,23 +117,12 @@ func (p *Planner) admitTask(now int64, task *ledgerpb.Task, owner *tenant) []*le
 	if ledger.IsBlocked(task) && p.holdBlockedTask(now, task) {
 		return nil
 	}
-	result := p.reserveTask(now, task, owner)
-	switch {
-	case result.isReserved:
-	case canWait:
-		waitlistTask(now, task, result)
-	default:
-		p.rejectExpired(now, task, result.blockingCause)
+	nominee := p.nominateTask(now, task, owner)
+	if nominee.cell == nil && !canWait {
+		p.rejectExpired(now, task, nominee.cause)
+		return nil
 	}
-	return result.displaced
-}
-
-// waitlistTask defers task, a new record, without a reservation.
-func waitlistTask(now int64, task *ledgerpb.Task, result reservationResult) {
-	lifecycle.DecideTask(now, task, result.blockingCause)
-	if result.end > 0 {
-		task.Decision.WindowStart, task.Decision.WindowEnd = result.start, result.end
-	}
+	return p.applyNomination(now, task, &nominee)
 }
 
 // rejectInfeasible rejects task, a new record, if not even an empty fleet could finish it.
@@ -164,6 +153,11 @@ func (p *Planner) rejectInfeasible(now int64, task *ledgerpb.Task) bool {
 // rejectOversized rejects task, a new record, if it exceeds the rating of every cell that it may use.
 func (p *Planner) rejectOversized(now int64, task *ledgerpb.Task) bool {
 	return rejectAboveRating(now, task, p.fleet.getBestRating(now, task.Spec))
+}
+
+// isAboveRating reports whether the job exceeds the rating best, which is zero if there is no cell.
+func isAboveRating(spec *ledgerpb.Spec, best timeline.Load) bool {
+	return best != (timeline.Load{}) && !getMinRequirement(spec).FitsIn(best)
 }
 
 // rejectAboveRating is rejectOversized for the rating best, which is zero if there is no cell.
@@ -216,13 +210,22 @@ func (p *Planner) rejectExpired(now int64, task *ledgerpb.Task, cause lifecycle.
 		lifecycle.RejectTask(now, task, waitingForDependencies)
 		return
 	}
+	deadline := p.suggestDeadline(now, task)
+	lifecycle.RejectTask(now, task, cause).SuggestedDeadline = deadline
+}
+
+// suggestDeadline returns a deadline with which the task would fit, or 0. A planner that is late in rejecting tasks suggests none.
+func (p *Planner) suggestDeadline(now int64, task *ledgerpb.Task) int64 {
+	if p.backlog.deadlineTimers.first.getKey() < now-maxLateness {
+		return 0
+	}
 	search := p.newSearch(now, task)
 	search.demand.LatestStart, search.demand.End = Never, now+maxSuggestionHorizon
 	p.fleet.sampleCells(now, task, 2, false, search.probeCell)
-	decision := lifecycle.RejectTask(now, task, cause)
-	if search.best != nil {
-		decision.SuggestedDeadline = getEnd(search.getProfile()) + lifecycle.RejectionMargin
+	if search.best == nil {
+		return 0
 	}
+	return getEnd(search.getProfile()) + lifecycle.RejectionMargin
 }
 
 // planTask returns the decision that a submission would get now.
@@ -253,13 +256,12 @@ func (p *Planner) explainTask(now int64, key *ledgerpb.TaskKey) *ledgerpb.Result
 		isAsRequested := isAsRequested(now, task, lifecycle.AppendGrants(nil, task.Reservation, now))
 		lifecycle.DecideTask(now, task, p.findBlockingCause(now, task, p.fleet.cells.Get(task.Cell), isAsRequested))
 	default:
-		search := p.newSearch(now, task)
-		search.searchCells(p.listPreferredCells(task))
-		result := search.describeResult()
-		if cause, isBlocked := p.checkPolicy(task, p.getTenant(task.Tenant)); isBlocked {
-			result.blockingCause = cause
+		nominee := p.nominateTask(now, task, p.getTenant(task.Tenant))
+		if nominee.cell != nil {
+			// The task's next retry would reserve this window.
+			nominee = nomination{cause: nominee.cause, start: estimate(nominee.profile[0].Start)}
 		}
-		waitlistTask(now, task, result)
+		p.applyNomination(now, task, &nominee)
 	}
 	p.addSuggestions(now, task)
 	task.Decision.Version = 0
@@ -283,9 +285,7 @@ func (p *Planner) addSuggestions(now int64, task *ledgerpb.Task) {
 		return false
 	})
 	if !decision.WindowReserved {
-		rejected := lifecycle.CopyTask(task)
-		p.rejectExpired(now, rejected, lifecycle.Cause{})
-		if deadline := rejected.Decision.SuggestedDeadline; deadline > spec.Deadline+lifecycle.RejectionMargin {
+		if deadline := p.suggestDeadline(now, task); deadline > spec.Deadline+lifecycle.RejectionMargin {
 			decision.SuggestedDeadline = deadline
 		}
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// mustAvoid is false if the free load is at least limit/idleLoadDivisor.
-const idleLoadDivisor = 8
-
 // countRequest adds the load that a live task requests, multiplied by sign.
 func (f *fleet) countRequest(spec *ledgerpb.Spec, sign int64) {
 	f.requestedLoad = f.requestedLoad.Plus(timeline.Load{Power: sign * spec.Power, Heat: sign * spec.Heat})
@@ -46,14 +43,26 @@ func (f *fleet) exceedsHeatRatio(spec *ledgerpb.Spec, cell *cellEntry) bool {
 		isRatioGreater(mean.Heat, mean.Power, cell.countedLimit.Heat, cell.countedLimit.Power) && isRatioGreater(f.capacity.Heat, f.capacity.Power, cell.countedLimit.Heat, cell.countedLimit.Power)
 }
 
-// mustAvoid reports whether the task may not use a mismatched cell at all, because many others wait and it has nothing to lose.
+// mustAvoid reports whether a new task may not use the cell, because the little load that is free there serves other waiters better.
 func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) bool {
-	if p.isBacklogShort() || task.StartedAt != 0 || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL ||
-		lifecycle.HasLostReservation(task) || !p.fleet.isMismatch(task.Spec, cell) {
+	if task.StartedAt != 0 || task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL || lifecycle.HasLostReservation(task) {
 		return false
 	}
-	step := &cell.Timeline.Steps(now)[0]
-	return !timeline.Load{Power: step.Limit.Power / idleLoadDivisor, Heat: step.Limit.Heat / idleLoadDivisor}.FitsIn(step.Limit.Minus(step.Reserved))
+	return task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH && p.fleet.isHeldForStandard(now, cell) ||
+		!p.isBacklogShort() && p.fleet.isMismatch(task.Spec, cell) && !cell.hasFreePart(now, idleLoadDivisor)
+}
+
+// isHeldForStandard reports whether the cell's free load must accumulate for the standard tasks that wait. Otherwise
+// small batch tasks would take each piece first. It is never true of a cell with much free load, which those tasks evidently cannot use.
+func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
+	getWaiterPercent := func(p *pool) int { return 100 * p.queues.countThrough(tierExcess) / len(p.members) }
+	return getWaiterPercent(f.all)+getWaiterPercent(cell.platform) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
+}
+
+// hasFreePart reports whether at least 1/divisor of the cell's power and heat limits is free.
+func (c *cellEntry) hasFreePart(now, divisor int64) bool {
+	step := &c.Timeline.Steps(now)[0]
+	return timeline.Load{Power: step.Limit.Power / divisor, Heat: step.Limit.Heat / divisor}.FitsIn(step.Limit.Minus(step.Reserved))
 }
 
 // isRatioGreater reports whether a/b exceeds c/d. None may be negative.

@@ -1,31 +1,13 @@
 package planner
 
 import (
-	"github.com/tidwall/btree"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
-)
-
-// The delay between two searches for one waiter, in milliseconds, starts at
-// firstRetryDelay and grows by retryGrowthFactor times the waiter's age.
-const (
-	minRetryDelay     = 500
-	firstRetryDelay   = 2_000
-	retryGrowthFactor = 3
-	// A started large task retries about interruptedRetryDivisor times as often.
-	interruptedRetryDivisor = 8
-)
-
-// Rejections are planned at rejectionsPerMillisecond, a fraction of what a shard
-// sustains. One that is due maxSpread milliseconds before its deadline has time to spare.
-const (
-	rejectionsPerMillisecond = 20
-	maxSpread                = 120_000
 )
 
 // backlog indexes the waiters: the tasks that need another transaction from the planner.
@@ -39,9 +21,9 @@ const (
 // cell itself. Those two only improve the schedule.
 type backlog struct {
 	waiters                 map[uint64]*waiter
-	deadlineTimers, retries *btree.BTreeG[queueItem]
+	deadlineTimers, retries waiterList
 	// optionalRetries replaces retries for the waiters with isRetryOptional. None runs before nextOptionalAt.
-	optionalRetries *btree.BTreeG[queueItem]
+	optionalRetries waiterList
 	nextOptionalAt  int64
 	// behindSince is 0 while the ticks keep up; see recordTickEnd.
 	behindSince int64
@@ -49,43 +31,48 @@ type backlog struct {
 	deadlineCounts map[int64]int64
 }
 
-// waiter holds what a scan of the queues compares. The ledger has the task's record.
+// waiter holds what a fill compares. The ledger has the task's record.
 type waiter struct {
-	id              uint64
-	owner           *tenant
-	minLoad         timeline.Load
-	power, duration int64
-	// deadlineTimer, retry and rank are the waiter's keys in the deadline timers, the retries and the queues.
-	deadlineTimer, retry, rank int64
-	// moveConfirmedAt is when the delay of confirmMove ends.
-	moveConfirmedAt  int64
-	tier             tier
-	heatClass        int8
+	// The job draws between minPower and power, with heat in proportion, and must do work by end.
+	minPower, minHeat, power, heat, work, end int64
+	// reservedCell is the cell of an advance reservation, or nil.
+	reservedCell *cellEntry
+	tier         tier
+	// column selects the queue of its size and heat class.
+	column int8
+	// isSelected tells whether the plan has a start for it.
+	isSelected       bool
 	hasDeadlineCount bool
+	// isOverdue is set once its estimated start has passed. Power is then not what it waits for, so the plan no longer counts it against others.
+	isOverdue bool
 	// isRetryOptional holds for an ordinary task that any cell with free load can pull.
 	isRetryOptional bool
+	// firstEntry is the storage of entries for a waiter in one pool.
+	firstEntry [1]poolEntry
+	entries    []poolEntry
+
+	id    uint64
+	owner *tenant
+	// rank is its key in the queues. It adds request to the fleet's plan at position.
+	rank                 int64
+	request              fluid.Amount
+	position             fluid.Position
+	deadlineTimer, retry listEntry
+	tenantEntry          poolEntry
+	// moveConfirmedAt is when the delay of confirmMove ends.
+	moveConfirmedAt int64
 }
 
 func newBacklog() backlog {
-	return backlog{waiters: map[uint64]*waiter{}, deadlineTimers: newQueue(), retries: newQueue(), optionalRetries: newQueue(), deadlineCounts: map[int64]int64{}}
+	return backlog{waiters: map[uint64]*waiter{}, deadlineCounts: map[int64]int64{}}
 }
 
 func (b *backlog) getFirstRequiredTime() int64 {
-	wakeTime := int64(Never)
-	for _, queue := range []*btree.BTreeG[queueItem]{b.deadlineTimers, b.retries} {
-		if item, found := queue.Min(); found {
-			wakeTime = min(wakeTime, item.key)
-		}
-	}
-	return wakeTime
+	return min(b.deadlineTimers.first.getKey(), b.retries.first.getKey())
 }
 
 func (b *backlog) getNextWakeTime() int64 {
-	wakeTime := b.getFirstRequiredTime()
-	if item, found := b.optionalRetries.Min(); found {
-		wakeTime = min(wakeTime, max(item.key, b.nextOptionalAt))
-	}
-	return wakeTime
+	return min(b.getFirstRequiredTime(), max(b.optionalRetries.first.getKey(), b.nextOptionalAt))
 }
 
 // recordTickEnd notes whether the tick at now has left a deadline timer or a required retry due.
@@ -99,7 +86,6 @@ func (b *backlog) recordTickEnd(now int64) {
 
 // isLate reports whether every tick of the last maxLateness milliseconds has left such work.
 func (b *backlog) isLate(now int64) bool {
-	const maxLateness = 1_000
 	return b.behindSince != 0 && now-b.behindSince > maxLateness
 }
 
@@ -107,51 +93,62 @@ func needsWaiter(task *ledgerpb.Task) bool {
 	return !ledger.IsStarted(task) || lifecycle.ComputeUncoveredWork(task) > 0
 }
 
-func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) {
-	spec := task.Spec
+func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
+	spec, minLoad := task.Spec, getMinLoad(task.Spec)
 	w := &waiter{
-		id: task.Id, owner: owner, minLoad: getMinLoad(spec), power: spec.Power, duration: spec.Duration, heatClass: getHeatClass(spec),
-		deadlineTimer: lifecycle.ComputeExpiry(task), retry: Never, rank: computeRank(task), tier: tierUnqueued,
+		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task),
+		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
+		column: int8(getSizeClass(minLoad.Power))*heatClassCount + getHeatClass(spec), isSelected: !task.Decision.WindowUnlikely,
 	}
-	now := p.state.Time()
-	w.isRetryOptional = task.StartedAt == 0 && !ledger.HasAdvanceReservation(task) && !lifecycle.HasLostReservation(task) && spec.EarliestStart <= now &&
+	if ledger.HasAdvanceReservation(task) {
+		w.reservedCell, w.end = p.fleet.cells.Get(task.Cell), lifecycle.GetReservationEnd(task)
+	}
+	w.isRetryOptional = task.StartedAt == 0 && w.reservedCell == nil && !lifecycle.HasLostReservation(task) && spec.EarliestStart <= p.state.Time() &&
 		spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL && !p.fleet.isLarge(spec)
+	return w
+}
+
+func (p *Planner) addWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
+	w, now := p.newWaiter(task, owner), p.state.Time()
 	p.backlog.waiters[task.Id] = w
+	p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))
 	switch {
-	case ledger.HasAdvanceReservation(task):
-		w.deadlineTimer = task.Reservation[0].Start - lifecycle.StartLead
-		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.deadlineTimer {
+	case lifecycle.IsHeld(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
+	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
+		p.setTier(w, task, p.findTier(task, owner), w.isSelected)
+	default:
+		p.setTier(w, task, p.findShareTier(task, owner), w.isSelected)
+	}
+	switch {
+	case w.reservedCell != nil:
+		if earliestStart := task.Spec.EarliestStart; now < earliestStart && earliestStart < w.deadlineTimer.getKey() {
 			p.setRetry(w, earliestStart)
 		}
-	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
-		// The move ends in a new record, by a transfer or an abort.
-		w.deadlineTimer = Never
 	case lifecycle.IsHeld(task) || task.Move != nil:
 	case task.Revision == 1:
 		p.scheduleRetry(now, w, task)
 	default:
 		p.setRetry(w, max(now, task.Restart.GetNotBefore()))
 	}
-	p.backlog.spreadRejection(w, task)
-	p.backlog.deadlineTimers.Set(w.newItem(w.deadlineTimer))
-	switch {
-	case lifecycle.IsHeld(task) || ledger.IsStarted(task) || getReadyTime(task) > now:
-	case task.Decision.Reason == umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED:
-		p.setTier(w, task, p.findTier(task, owner))
-	default:
-		p.setTier(w, task, tierWithinShare)
-	}
+	return w
 }
 
-// spreadRejection advances the deadline timer of a waiter by the time that it takes to
-// reject the others with the same deadline, so that the margin holds for all.
-func (b *backlog) spreadRejection(w *waiter, task *ledgerpb.Task) {
-	if len(task.Reservation) == 0 && w.deadlineTimer > task.Spec.Deadline-maxSpread && w.deadlineTimer != Never {
-		second := task.Spec.Deadline / 1000
-		w.deadlineTimer = min(w.deadlineTimer, task.Spec.Deadline-lifecycle.RejectionMargin-b.deadlineCounts[second]/rejectionsPerMillisecond)
-		b.deadlineCounts[second]++
+// planDeadlineTimer returns when the waiter's advance reservation starts, or when it is rejected. A rejection is
+// earlier by the time that it takes to reject the others with the same deadline, so that the margin holds for all.
+func (b *backlog) planDeadlineTimer(w *waiter, task *ledgerpb.Task) int64 {
+	expiry, deadline := lifecycle.ComputeExpiry(task), task.Spec.Deadline
+	switch {
+	case w.reservedCell != nil:
+		return task.Reservation[0].Start - lifecycle.StartLead
+	case task.Move != nil && ledger.IsAccepting(task.Decision.Outcome):
+		// The move ends in a new record, by a transfer or an abort.
+		return Never
+	case len(task.Reservation) == 0 && expiry > deadline-maxSpread:
+		expiry = min(expiry, deadline-lifecycle.RejectionMargin-b.deadlineCounts[deadline/1000]/rejectionsPerMillisecond)
+		b.deadlineCounts[deadline/1000]++
 		w.hasDeadlineCount = true
 	}
+	return expiry
 }
 
 func (p *Planner) removeWaiter(task *ledgerpb.Task) {
@@ -162,48 +159,57 @@ func (p *Planner) removeWaiter(task *ledgerpb.Task) {
 			delete(counts, second)
 		}
 	}
-	p.setTier(w, task, tierUnqueued)
-	p.setRetry(w, Never)
-	p.backlog.deadlineTimers.Delete(w.newItem(w.deadlineTimer))
+	p.setTier(w, task, tierUnqueued, w.isSelected)
+	w.retry.remove()
+	w.deadlineTimer.remove()
 	delete(p.backlog.waiters, task.Id)
 }
 
-func (p *Planner) setRetry(w *waiter, retry int64) {
-	queue := p.backlog.retries
+func (p *Planner) setDeadlineTimer(w *waiter, time int64) {
+	p.backlog.deadlineTimers.reschedule(&w.deadlineTimer, w, time)
+}
+
+func (p *Planner) setRetry(w *waiter, time int64) {
+	list := &p.backlog.retries
 	if w.isRetryOptional {
-		queue = p.backlog.optionalRetries
+		list = &p.backlog.optionalRetries
 	}
-	if w.retry != Never {
-		queue.Delete(w.newItem(w.retry))
-	}
-	w.retry = retry
-	if retry != Never {
-		queue.Set(w.newItem(retry))
-	}
+	list.reschedule(&w.retry, w, time)
 }
 
 // scheduleRetry sets the next search of a waiter whose last one failed. The delay
 // grows with its age and halves toward its expiry, so a waiter of any
 // lifetime searches a logarithmic number of times.
 func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
-	age := now - task.Decision.DecidedAt
-	delay := min(firstRetryDelay+retryGrowthFactor*age, (w.deadlineTimer-now)/2)
-	if task.StartedAt != 0 && p.fleet.isLarge(task.Spec) {
-		delay = min(age, w.deadlineTimer-now) / interruptedRetryDivisor
+	age, expiry := now-task.Decision.DecidedAt, w.deadlineTimer.getKey()
+	delay := firstRetryDelay + retryGrowthFactor*age
+	reservationTime := p.computeReservationTime(task, w.tier)
+	switch {
+	case task.StartedAt != 0 && p.fleet.isLarge(task.Spec):
+		delay = min(age, expiry-now) / interruptedRetryDivisor
+	case w.isRetryOptional && (!w.isSelected || now < reservationTime):
+	default:
+		delay = min(delay, (expiry-now)/2)
 	}
 	retry := now + max(minRetryDelay, delay)
+	if w.isRetryOptional {
+		retry = -roundDown(-retry, delay/rankPrecisionDivisor)
+	}
 	for _, changeTime := range [...]int64{task.Spec.EarliestStart, task.Restart.GetAvoidUntil()} {
 		if changeTime > now {
 			retry = min(retry, changeTime)
 		}
 	}
-	if reservationTime := p.computeReservationTime(task, p.classifyTask(task, w.owner)); reservationTime > now {
+	if overdueTime := getOverdueTime(task); w.isInPlan() && overdueTime > now {
+		retry = min(retry, overdueTime)
+	}
+	if reservationTime > now {
 		retry = min(retry, reservationTime)
 	}
 	if ratedAt := p.fleet.all.ratings.lastAddedAt + ratingTimeout; ratedAt > now && !getMinRequirement(task.Spec).FitsIn(p.fleet.all.ratings.getBest(ratedAt)) {
 		retry = min(retry, ratedAt)
 	}
-	if retry >= w.deadlineTimer {
+	if retry >= expiry {
 		retry = Never
 	}
 	p.setRetry(w, retry)
@@ -213,15 +219,11 @@ func (p *Planner) scheduleRetry(now int64, w *waiter, task *ledgerpb.Task) {
 func (p *Planner) serveDeadlineTimers(now int64) {
 	// A leader that lacks CPU time ticks rarely, and must still reject tasks before their deadlines.
 	const latenessPerExtraTick, maxExtraTicks = 250, 8
-	if first, found := p.backlog.deadlineTimers.Min(); found && first.key < now {
-		p.committer.RaiseCostLimit(commit.TickCost * min((now-first.key)/latenessPerExtraTick, maxExtraTicks))
+	if firstTime := p.backlog.deadlineTimers.first.getKey(); firstTime < now {
+		p.committer.RaiseCostLimit(commit.TickCost * min((now-firstTime)/latenessPerExtraTick, maxExtraTicks))
 	}
-	for p.committer.IsWithinCostLimit() {
-		item, found := p.backlog.deadlineTimers.Min()
-		if !found || item.key > now {
-			return
-		}
-		w := item.waiter
+	for p.backlog.deadlineTimers.first.getKey() <= now && p.committer.IsWithinCostLimit() {
+		w := p.backlog.deadlineTimers.first.waiter
 		task := lifecycle.CopyTask(p.state.Task(w.id))
 		switch {
 		case ledger.HasAdvanceReservation(task) && p.shouldAwaitVacancy(now, task):
@@ -244,12 +246,6 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 	}
 }
 
-func (p *Planner) setDeadlineTimer(w *waiter, deadlineTimer int64) {
-	p.backlog.deadlineTimers.Delete(w.newItem(w.deadlineTimer))
-	w.deadlineTimer = deadlineTimer
-	p.backlog.deadlineTimers.Set(w.newItem(deadlineTimer))
-}
-
 // startAdvanceReservation starts task, a new record whose reservation is due, or returns it to the waitlist.
 func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 	cell := p.fleet.cells.Get(task.Cell)
@@ -267,6 +263,10 @@ func (p *Planner) startAdvanceReservation(now int64, task *ledgerpb.Task) {
 		cause, isBlocked = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_DEADLINE_UNREACHABLE, umbrav1.Resource_RESOURCE_TIME, neededTime, availableTime), true
 	case now >= lifecycle.GetReservationEnd(task):
 		cause, isBlocked = lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_REBALANCED}, true
+	case ledger.SumWork(task.Reservation, now, Never) < lifecycle.ComputeRemainingWork(now, task)+task.Spec.Power*p.replicas.EstimateStagingTime(task, cell.Cell):
+		// A job that starts too late to finish in its window holds its memory beyond it.
+		shortfall, _ := cell.Timeline.FindShortfall(timeline.Grant{Start: lifecycle.GetReservationEnd(task), End: Never, Load: ledger.GetInstanceFootprint(task.Spec)})
+		cause, isBlocked = lifecycle.ToCause(shortfall)
 	}
 	if isBlocked {
 		p.revokeReservation(now, task, cause)
@@ -294,47 +294,74 @@ func (p *Planner) revokeReservation(now int64, task *ledgerpb.Task, cause lifecy
 
 // retryWaiters searches again for the waiters whose retry time has come.
 func (p *Planner) retryWaiters(now int64) {
-	retryFirst := func(queue *btree.BTreeG[queueItem]) bool {
-		item, found := queue.Min()
-		if !found || item.key > now || !p.committer.IsWithinCostLimit() {
+	retryFirst := func(list *waiterList) bool {
+		if list.first.getKey() > now || !p.committer.IsWithinCostLimit() {
 			return false
 		}
-		p.retryWaiter(now, item.waiter)
+		p.retryWaiter(now, list.first.waiter)
 		return true
 	}
-	for retryFirst(p.backlog.retries) {
+	for retryFirst(&p.backlog.retries) {
 	}
-	for cost := p.committer.GetCost(); now >= p.backlog.nextOptionalAt && retryFirst(p.backlog.optionalRetries); {
+	for cost := p.committer.GetCost(); now >= p.backlog.nextOptionalAt && retryFirst(&p.backlog.optionalRetries); {
 		if p.costRate.perMillisecond > busyCostRate {
 			p.backlog.nextOptionalAt = now + (p.committer.GetCost()-cost)/busyRetryCostRate
 		}
 	}
 }
 
+// getOverdueTime returns when the estimated start in the task's decision has proved wrong.
+func getOverdueTime(task *ledgerpb.Task) int64 {
+	decision := task.Decision
+	return decision.WindowStart + max(minOverdueDelay, (decision.WindowStart-decision.DecidedAt)/4)
+}
+
 func (p *Planner) retryWaiter(now int64, w *waiter) {
 	old := p.state.Task(w.id)
 	p.committer.AddCost(1)
-	if ledger.HasAdvanceReservation(old) {
+	switch {
+	case w.reservedCell != nil:
 		// Its earliest start has come, so free load may now pull it forward.
 		p.setRetry(w, Never)
-		p.setTier(w, old, tierWithinShare)
+		p.setTier(w, old, p.findShareTier(old, w.owner), true)
+	case ledger.IsStarted(old):
+		p.scheduleRetry(now, w, old)
+		p.retryStartedTask(now, old)
+		// If that has changed nothing, the next cell with enough free load pulls the task.
+		if p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
+			p.setTier(w, old, p.findTier(old, w.owner), true)
+		}
+	default:
+		p.retryPendingTask(now, w, old)
+	}
+}
+
+func (p *Planner) retryPendingTask(now int64, w *waiter, old *ledgerpb.Task) {
+	if old.StartedAt == 0 && isAboveRating(old.Spec, p.fleet.getBestRating(now, old.Spec)) {
+		task := lifecycle.CopyTask(old)
+		p.rejectOversized(now, task)
+		p.commitRetry(now, w, old, task)
 		return
+	}
+	nominee := p.nominateTask(now, old, w.owner)
+	if nominee.cell != nil {
+		task := lifecycle.CopyTask(old)
+		p.commitRetry(now, w, old, append(p.applyNomination(now, task, &nominee), task)...)
+		return
+	}
+	if w.isInPlan() && now >= getOverdueTime(old) {
+		p.fleet.removeFromPlans(w)
+		w.isOverdue = true
+	}
+	if old.Spec.EarliestStart <= now {
+		p.setTier(w, old, p.findWaiterTier(old, w.owner, w), nominee.start.isSelected())
 	}
 	p.scheduleRetry(now, w, old)
-	if ledger.IsStarted(old) {
-		// If that changes nothing, the next cell with enough free load pulls the task.
-		p.retryStartedTask(now, old)
-		if p.backlog.waiters[w.id] == w && old.Move == nil && !ledger.IsOverrunning(old) {
-			p.setTier(w, old, p.findTier(old, w.owner))
-		}
-		return
-	}
-	task := lifecycle.CopyTask(old)
-	if task.StartedAt == 0 && p.rejectOversized(now, task) {
-		_ = p.committer.CommitTasks(now, task)
-	} else if result := p.reserveTask(now, task, w.owner); result.isReserved {
-		_ = p.committer.CommitTasks(now, append(result.displaced, task)...)
-	} else if task.Spec.EarliestStart <= now {
-		p.setTier(w, old, p.findTier(old, w.owner))
+}
+
+// commitRetry commits tasks, which replace the waiter of old.
+func (p *Planner) commitRetry(now int64, w *waiter, old *ledgerpb.Task, tasks ...*ledgerpb.Task) {
+	if p.committer.CommitTasks(now, tasks...) != nil {
+		p.scheduleRetry(now, w, old)
 	}
 }

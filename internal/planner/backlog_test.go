@@ -182,16 +182,3 @@ func TestRejectionsForOneDeadlineAreSpread(t *testing.T) {
 	s.advance(51)
 	expectEqual(t, "tasks left at the margin", s.state.TaskCount(), 0)
 }
-
-func TestDeferralInLongBacklogReservesLateWindowAndStartsEarlier(t *testing.T) {
-	s := newTestShard(t, 1, 1)
-	s.submit("holder", 1800, minute, minute+second)
-	s.submitMany("blocked", minShortBacklog, 1800, minute, minute+30*second)
-	task := s.submit("late", 100, minute, hour)
-
-	if decision := task.Decision; !decision.WindowReserved || decision.WindowStart < s.now+55*minute {
-		t.Errorf("decision = %v, expected a reserved window in the last 5 minutes before the deadline", decision)
-	}
-	s.advance(4 * minute)
-	s.expectStatus("late", pb.Status_STATUS_SUCCEEDED)
-}

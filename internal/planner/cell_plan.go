@@ -13,9 +13,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// cutPadding lengthens the profiles that a cut changes, in milliseconds, for the time that the cell has enforced it by itself.
-const cutPadding = 300
-
 // cellPlan is a tentative copy of one cell's reservations, for removing an overcommit.
 // A lower limit causes one, and so does a task that is added regardless of the
 // free load. The plan resolves it in ascending order of lost work:
@@ -152,7 +149,7 @@ func (c *cellPlan) resolveOvercommit() bool {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.task.Spec.Priority, b.task.Spec.Priority), cmp.Compare(b.slack, a.slack))
 	})
 	compareRank := func(candidate *preemptionCandidate, rank class) int { return cmp.Compare(candidate.rank, rank) }
-	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, classOverShare, compareRank)
+	ordinaryIndex, _ := slices.BinarySearchFunc(conflicting, classExcessBatch, compareRank)
 	criticalIndex, _ := slices.BinarySearchFunc(conflicting, classCritical, compareRank)
 	c.revokeReservations(conflicting[:ordinaryIndex])
 	c.dropTasks(conflicting[:ordinaryIndex])
@@ -336,7 +333,7 @@ func (c *cellPlan) restoreCandidate(candidate *preemptionCandidate) {
 // countLoss adds the work that a candidate loses to the plan's totals.
 func (c *cellPlan) countLoss(candidate *preemptionCandidate, work int64) {
 	c.droppedWork += work
-	if !candidate.isRelocatable && (candidate.rank > classOverShare && c.rank != classCritical || candidate.rank == c.rank) {
+	if !candidate.isRelocatable && (candidate.rank > classDominant && c.rank != classCritical || candidate.rank == c.rank) {
 		c.droppedPeerWork += work
 	}
 }

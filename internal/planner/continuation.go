@@ -7,13 +7,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-const (
-	// A started task without a reservation waits moveDelayFactor times the wire time of its state before
-	// it moves, or its slack over moveDelayDivisor if that is less.
-	moveDelayFactor  = 10
-	moveDelayDivisor = 8
-)
-
 // retryStartedTask tries to cover a started task on its own cell and then on
 // another. Once its reservation is over, its decision says that it waits.
 func (p *Planner) retryStartedTask(now int64, old *ledgerpb.Task) {
@@ -63,7 +56,7 @@ func (p *Planner) prepareSuspension(now int64, task *ledgerpb.Task) {
 		}
 	}
 	if w := p.backlog.waiters[task.Id]; task.Spec.Exec != nil {
-		p.setRetry(w, min(w.retry, retry))
+		p.setRetry(w, min(w.retry.getKey(), retry))
 	}
 }
 
@@ -117,7 +110,7 @@ func (p *Planner) moveTask(now int64, task *ledgerpb.Task) bool {
 	transferTime, moveAt := p.planTransfer(now, task)
 	if moveAt > now {
 		w := p.backlog.waiters[task.Id]
-		p.setRetry(w, min(w.retry, moveAt))
+		p.setRetry(w, min(w.retry.getKey(), moveAt))
 		return false
 	}
 	var displaced []*ledgerpb.Task
@@ -188,10 +181,6 @@ func (p *Planner) choosePreemptionLevel(now int64, task *ledgerpb.Task) preempti
 	return preemptByEviction
 }
 
-// moveConfirmationDelay is for how many milliseconds a target must stay available before a move
-// that loses work begins. It exceeds the time by which the cells of one cut regain their limits apart.
-const moveConfirmationDelay = 5_000
-
 // confirmMove reports whether a waiter that has found a target may move now. When a cut ends, another
 // cell often regains its limit first, so a move that loses work begins only if a later search succeeds too.
 func (p *Planner) confirmMove(now int64, task *ledgerpb.Task, transferTime int64) bool {
@@ -206,6 +195,6 @@ func (p *Planner) confirmMove(now int64, task *ledgerpb.Task, transferTime int64
 	if now >= w.moveConfirmedAt {
 		return true
 	}
-	p.setRetry(w, min(w.retry, w.moveConfirmedAt))
+	p.setRetry(w, min(w.retry.getKey(), w.moveConfirmedAt))
 	return false
 }

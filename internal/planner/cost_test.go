@@ -190,7 +190,7 @@ func TestSearchesForRoomDoNotDelayAlarmsWithoutBound(t *testing.T) {
 		if kind != "tick" || d.now%10 == 0 {
 			call()
 		}
-		if first, found := d.planner.backlog.deadlineTimers.Min(); !found || first.key > d.now {
+		if d.planner.backlog.deadlineTimers.first.getKey() > d.now {
 			caughtUpAt = d.now
 		}
 		lateness = max(lateness, d.now-caughtUpAt)

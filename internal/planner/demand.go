@@ -8,36 +8,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// Margins, in milliseconds.
-const (
-	maxPadding = 5_000
-	// In a long backlog the finish margin is contendedStartMargin, or the duration over contendedStartDivisor if that is less.
-	contendedStartMargin  = 700
-	contendedStartDivisor = 32
-	// minRun is the shortest run that is planned before a suspension, or the duration over minRunDivisor if that is less.
-	minRun        = 500
-	minRunDivisor = 16
-)
-
-// For how many milliseconds of a ramp a profile leaves headroom, in place of rampLookahead.
-const (
-	// minRampLookahead reaches the next publication. It suffices for a job with the slack to yield then.
-	minRampLookahead = 1_000
-	// largeRampLookahead is for a new instance of a large task, which cannot yield in small steps.
-	largeRampLookahead = 20_000
-)
-
-// A job with yieldingSlackFactor times its run time as slack uses minRampLookahead. A lower factor costs more decisions.
-const yieldingSlackFactor = 3
-
-// moveAllowanceFactor times the wire time of its state lets a move wait for others on the backplane.
-const moveAllowanceFactor = 4
-
-// transferHeadroomDivisor selects the part of the full-rate transfer heat that
-// stays free on a cell with replicas. A platform's cells together can then
-// receive at the full rate of their backplane.
-const transferHeadroomDivisor = 16
-
 func getLoad(spec *ledgerpb.Spec) timeline.Load {
 	return timeline.Load{Power: spec.Power, Heat: spec.Heat}
 }

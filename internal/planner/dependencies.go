@@ -154,14 +154,3 @@ func (p *Planner) ExpediteTask(now int64, old *ledgerpb.Task, neededBy int64) {
 	}
 	_ = p.committer.CommitTasks(now, task)
 }
-
-// reserveForTarget is reserveLoad with Task.NeededBy as the deadline, for as long as that can be met.
-func (p *Planner) reserveForTarget(now int64, task *ledgerpb.Task, owner *tenant) reservationResult {
-	spec, lead := task.Spec, lifecycle.GetTargetLead(task)
-	if lead == 0 || now >= lifecycle.ComputeExpiry(task)-lead {
-		return p.reserveLoad(now, task, owner)
-	}
-	ledger.ReviseSpec(task).Deadline = task.NeededBy
-	defer func() { task.Spec = spec }()
-	return p.reserveLoad(now, task, owner)
-}

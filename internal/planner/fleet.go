@@ -10,21 +10,13 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// freeWindow is for how many milliseconds a load must be free to count in a cell's rank.
-const freeWindow = 1_000
-
 // rankedSteps is about how many steps of a busy cell lie within freeWindow.
 const rankedSteps = 24
-
-// On a cell with minBusyTasks, another exit is usually near.
-const minBusyTasks = 16
-
-// minLargePercent of the requested power must be in large tasks before cells are kept empty for them.
-const minLargePercent = 2
 
 // maxCountedBytes bounds the memory and the storage that one cell adds to the fleet's, so that the sums cannot overflow.
 const maxCountedBytes = 1 << 46
@@ -43,6 +35,8 @@ type fleet struct {
 	visits            *btree.BTreeG[scheduledVisit]
 	// capacity sums the customers' present limits on the schedulable cells.
 	capacity timeline.Load
+	// minShare is less than any tenant's share of capacity.
+	minShare timeline.Load
 	// requestedLoad sums the live tasks. pinnedPowers divides the power of the pinned ones among their platforms, existing or not.
 	requestedLoad    timeline.Load
 	pinnedPowers     map[string]int64
@@ -62,6 +56,7 @@ type pool struct {
 	byFreeLoad loadIndex
 	ratings    ratingSet
 	queues     waitQueues
+	plan       poolPlan
 	// power and pinnedPower are a platform's terms of the fleet's power and of fleet.pinnedPowers.
 	power, pinnedPower int64
 }
@@ -70,11 +65,12 @@ type pool struct {
 type cellEntry struct {
 	*ledger.Cell
 	taskFields
-	// name, isSchedulable and validUntil repeat the record, which is rarely in the CPU's cache.
+	// name, isSchedulable, isCordoned and validUntil repeat the record, which is rarely in the CPU's cache.
 	// validUntil is Never unless stale telemetry would lower the limits.
 	name          string
 	validUntil    int64
 	isSchedulable bool
+	isCordoned    bool
 	positions     [levelCount]position
 	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.
 	nextVisitAt int64
@@ -113,7 +109,7 @@ type taskFields struct {
 
 func newFleet() fleet {
 	return fleet{
-		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}},
+		all:          &pool{byFreeLoad: loadIndex{level: fleetLevel}, plan: poolPlan{supply: &fluid.Supply{}}},
 		visits:       btree.NewBTreeGOptions(scheduledVisit.precedes, btree.Options{NoLocks: true}),
 		platforms:    map[string]*pool{},
 		pinnedPowers: map[string]int64{},
@@ -151,18 +147,25 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 		f.all.ratings.lastAddedAt, entry.platform.ratings.lastAddedAt = now, now
 	}
 	entry.nextFillAt = 0
+	entry.isCordoned = record.Cordoned
 	entry.isSchedulable = ledger.IsSchedulable(record)
 	entry.validUntil = getValidity(record)
 	entry.nextLimitAt = 0
 	entry.unobservedRiseAt = findUnobservedRise(record)
 	entry.cut.observe(now, old, record)
+	replaceSupplyLimits(old, record, f.all.plan.supply, entry.platform.plan.supply)
+	if entry.isSchedulable && !entry.isCordoned {
+		f.countLimit(entry, cell.Timeline.At(now).Limit)
+	}
 	f.markChanged(entry)
 }
 
-func (f *fleet) removeCell(name string) {
+func (f *fleet) removeCell(old *ledgerpb.Cell) {
+	name := old.Name
 	entry := f.cells.Get(name)
 	f.cells.Delete(name)
 	f.engines.expiresAt = 0
+	replaceSupplyLimits(old, nil, f.all.plan.supply, entry.platform.plan.supply)
 	entry.isRemoved, entry.isSchedulable = true, false
 	f.countLimit(entry, timeline.Load{})
 	f.cancelVisit(entry)
@@ -217,6 +220,8 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		return
 	}
 	cell := f.cells.Get(task.Cell)
+	addReservation(f.all.plan.supply, task.Reservation, sign)
+	addReservation(cell.platform.plan.supply, task.Reservation, sign)
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		cell.criticalPower += sign * task.Spec.Power
 	}
@@ -254,7 +259,7 @@ func (f *fleet) prefetchCells(cells []*cellEntry, index, stepCount int) {
 	for _, cell := range cells {
 		prefetch.Struct(cell.Cell)
 		prefetch.Struct(&cell.platform.byFreeLoad.level)
-		prefetch.Struct(&cell.platform.queues.counts[0])
+		prefetch.Struct(&cell.platform.queues.count)
 	}
 	for _, cell := range cells {
 		cell.Timeline.Prefetch(stepCount)
@@ -274,7 +279,7 @@ func (f *fleet) rankCells(now int64) {
 }
 
 func (f *fleet) rankCell(now int64, cell *cellEntry) {
-	if !cell.isSchedulable {
+	if !cell.isSchedulable || cell.isCordoned {
 		f.countLimit(cell, timeline.Load{})
 		cell.rankTolerance = 0
 		f.all.byFreeLoad.remove(cell)
@@ -299,6 +304,7 @@ func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
 		return
 	}
 	f.capacity = f.capacity.Plus(limit).Minus(cell.countedLimit)
+	f.minShare = timeline.Load{Power: f.capacity.Power / 100, Heat: f.capacity.Heat / 100, Memory: f.capacity.Memory / 100, Storage: f.capacity.Storage / 100, Slots: f.capacity.Slots / 100}.Times(minSharePercent - 1)
 	cell.platform.power += limit.Power - cell.countedLimit.Power
 	cell.countedLimit = limit
 }

@@ -68,7 +68,7 @@ func (p *Planner) extendOverrun(now int64, task *ledgerpb.Task) bool {
 // mustAwaitFill reports whether an overrunning job lets its reservation end, so
 // that the waiters of its cell are offered the load first. See resumeOverruns.
 func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
-	waiterCount := p.fleet.all.queues.counts[tierWithinShare] + p.fleet.cells.Get(task.Cell).platform.queues.counts[tierWithinShare]
+	waiterCount := p.fleet.all.queues.count + p.fleet.cells.Get(task.Cell).platform.queues.count
 	return waiterCount > 0 && !task.Spec.ForbidSuspension
 }
 

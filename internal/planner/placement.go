@@ -10,17 +10,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-// maxCriticalCellPercent of a cell's power goes to critical tasks while other
-// cells have capacity, which is less than a 35% cut leaves to customers.
-const maxCriticalCellPercent = 55
-
-// maxTasksForAdvanceReservation on a cell end its future reservations, which leaves slots for tasks that start now.
-const maxTasksForAdvanceReservation = ledger.MaxTasksPerCell * 3 / 4
-
-// A search for a late window tries lateProbeCount cells. It skips every
-// second cell of a platform, so that those can still drain for a large task.
-const lateProbeCount = 16
-
 // search finds the cell on which a task finishes first. It stops at the first
 // cell that grants the request as it was made.
 type search struct {
@@ -66,15 +55,6 @@ func (s *search) searchCells(preferredCells []string) {
 	}
 }
 
-// searchFrom searches a few cells for a profile that begins at start or later, and reports whether one has it.
-func (s *search) searchFrom(start int64) bool {
-	s.demand.Start = max(s.demand.Start, start)
-	s.planner.fleet.sampleRandomCells(s.now, s.task, lateProbeCount, func(cell *cellEntry) bool {
-		return cell.ordinal%2 == 0 && (s.probeCell(cell) || s.best != nil)
-	})
-	return s.best != nil
-}
-
 // probeCell tries the cell, and reports whether no other can be better.
 func (s *search) probeCell(cell *cellEntry) bool {
 	p, spec := s.planner, s.task.Spec
@@ -91,12 +71,11 @@ func (s *search) probeCell(cell *cellEntry) bool {
 		s.blockingCause = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_INSUFFICIENT_JOB_SLOTS, umbrav1.Resource_RESOURCE_JOB_SLOTS, 1, 0)
 		return false
 	}
-	isMismatch := p.fleet.isMismatch(spec, cell)
-	if isMismatch && p.mustAvoid(s.now, s.task, cell) {
-		return false
-	}
 	if s.firstHost == nil {
 		s.firstHost = cell
+	}
+	if p.mustAvoid(s.now, s.task, cell) {
+		return false
 	}
 	demand := s.demand
 	p.adaptDemand(s.now, s.task, &demand, cell)
@@ -111,7 +90,7 @@ func (s *search) probeCell(cell *cellEntry) bool {
 		cell.criticalPower+spec.Power > cell.countedLimit.Power/100*maxCriticalCellPercent {
 		cost, isIdeal = cost+2, false
 	}
-	if isMismatch {
+	if p.fleet.isMismatch(spec, cell) {
 		cost, isIdeal = cost+1, false
 	}
 	if cost < s.bestCost {

@@ -130,12 +130,13 @@ func (p *Planner) Observe(change *ledger.Change) {
 			p.fleet.putCell(p.state.Time(), cell.Old, p.state.Cell(cell.New.Name))
 		}
 	}
+	p.fleet.all.plan.supply.Advance(p.state.Time())
 	for _, task := range change.Tasks {
 		p.observeTask(task.Old, task.New)
 	}
 	for _, cell := range change.Cells {
 		if cell.New == nil && cell.Old != nil {
-			p.fleet.removeCell(cell.Old.Name)
+			p.fleet.removeCell(cell.Old)
 		}
 	}
 	if len(change.Quotas) > 0 || change.Policy.New != nil {
@@ -167,8 +168,15 @@ func (p *Planner) observeTask(old, task *ledgerpb.Task) {
 	if old != nil && needsWaiter(old) {
 		p.removeWaiter(old)
 	}
-	if task != nil && needsWaiter(task) {
-		p.addWaiter(task, owner)
+	if task == nil {
+		return
+	}
+	level := getPriorityClass(task.Spec).getTier()
+	if needsWaiter(task) {
+		level = p.addWaiter(task, owner).tier
+	}
+	if task.Revision == 1 && level < tierOverQuota {
+		p.fleet.countArrival(task, level)
 	}
 }
 
@@ -181,7 +189,7 @@ func (p *Planner) PrefetchIndexes(keys *ledger.PrefetchKeys) {
 	}
 	prefetch.Structs(tenants)
 	for _, cell := range cells {
-		prefetch.Struct(&cell.platform.queues.counts)
+		prefetch.Struct(&cell.platform.queues.count)
 	}
 }
 

@@ -7,19 +7,9 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
-	"github.com/kobalt-orbital/umbra/internal/planner/commit"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
-
-// maxPreemptionRounds bounds how often planPreemption fits a task again around the candidates that could not yield.
-const maxPreemptionRounds = 3
-
-// maxPreemptionCost ends a search for victims among cells with very many tasks.
-const maxPreemptionCost = 3 * commit.TickCost
-
-// maxPostponedVersion is the decision version from which a task is no longer postponed for ordinary ones.
-const maxPostponedVersion = 16
 
 // preemptionLevel is how far a plan may go to free capacity for a task.
 type preemptionLevel int
@@ -47,6 +37,10 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 	minLoad, start := getMinLoad(task.Spec), max(earliestStart, task.Spec.EarliestStart)
 	p.fleet.sampleCells(now, task, probeCount, false, func(cell *cellEntry) bool {
 		if cell.name == task.Cell || !minLoad.FitsIn(cell.Timeline.At(start).Limit.Minus(cell.cut.getHeadroom(now))) {
+			return false
+		}
+		if level != preemptByEviction && cell.TaskCount() >= ledger.MaxTasksPerCell {
+			// Only an eviction frees a slot.
 			return false
 		}
 		if _, isBlocked := p.checkHost(task, cell); isBlocked || p.mustAvoid(now, task, cell) {
@@ -189,7 +183,7 @@ func (c *cellPlan) classifyCandidates(task *ledgerpb.Task, start int64, level pr
 		candidate.rank = p.classifyTaskAgainst(candidate.task, p.getTenant(candidate.task.Tenant), preemptor)
 		candidate.setPermissions(c.now, task, c.rank, level)
 		candidate.canEvict = candidate.canLoseProfile && (level != preemptNone || c.evictsOverruns)
-		isProtected := candidate.rank == classCritical || c.rank == classOverShare && candidate.rank != classOverShare
+		isProtected := candidate.rank == classCritical || c.rank.isBeyondShare() && !candidate.rank.isBeyondShare()
 		if canRelocate && candidate.isRunning && !isProtected && p.isRelocatable(c.now, candidate.task, task) {
 			candidate.isRelocatable = true
 			candidate.canLoseProfile = true
@@ -209,20 +203,20 @@ func isRecentlyPreempted(now int64, task *ledgerpb.Task) bool {
 // its share if its own is beyond, or to a task that has run for longer. A reserved
 // window also yields to an interrupted task of at least its power.
 func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.Task, rank class, level preemptionLevel) {
-	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank == classStandard && rank == classBatch
+	canEvict, isPeerOrLower := level == preemptByEviction, candidate.rank <= rank || candidate.rank <= classStandard && rank >= classBatch
 	switch {
 	case candidate.task.Move != nil:
 	case candidate.rank == classOverrun:
 		candidate.canLoseProfile, candidate.canReschedule = true, true
 	case level == preemptNone:
 	case candidate.isRunning:
-		isOutranked := candidate.rank < rank && (rank == classCritical || candidate.rank == classOverShare)
+		isOutranked := candidate.rank < rank && (rank == classCritical || candidate.rank.isBeyondShare())
 		hasRunLess := ledger.EstimateWorkDone(candidate.task, now)/candidate.task.Spec.Power < ledger.EstimateWorkDone(task, now)/task.Spec.Power
 		candidate.canLoseProfile = canEvict && (isOutranked || isPeerOrLower && candidate.rank != classCritical && hasRunLess)
 		isExempt := candidate.task.Decision.Version >= maxPostponedVersion && rank != classCritical && task.StartedAt == 0
 		candidate.canReschedule = candidate.canLoseProfile || isPeerOrLower && !candidate.task.Spec.ForbidSuspension && candidate.slack > minRun && !isExempt
 	default:
-		isOutranked := candidate.rank < rank && (task.StartedAt == 0 || rank == classCritical || candidate.rank == classOverShare)
+		isOutranked := candidate.rank < rank && (task.StartedAt == 0 || rank == classCritical || candidate.rank.isBeyondShare())
 		candidate.canLoseProfile = canEvict && (isOutranked || task.StartedAt != 0 && candidate.rank != classCritical && candidate.task.Spec.Power <= task.Spec.Power)
 		candidate.canReschedule = candidate.canLoseProfile
 	}
@@ -232,15 +226,4 @@ func (candidate *preemptionCandidate) setPermissions(now int64, task *ledgerpb.T
 func (c *cellPlan) isBetterThan(other *cellPlan) bool {
 	return cmp.Or(cmp.Compare(c.droppedWork, other.droppedWork), cmp.Compare(getEnd(c.incoming), getEnd(other.incoming)),
 		cmp.Compare(c.changedCount, other.changedCount)) < 0
-}
-
-// admitIncoming gives task, the new record that planPreemption has added, its profile
-// and decision. It returns the next revisions of the tasks that yield.
-func (c *cellPlan) admitIncoming(task *ledgerpb.Task) []*ledgerpb.Task {
-	displaced := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
-	c.removeIncoming()
-	cause := findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)
-	c.planner.assignProfile(c.now, task, c.cell, c.incoming)
-	lifecycle.DecideTask(c.now, task, cause)
-	return displaced
 }

@@ -13,6 +13,7 @@ import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
@@ -147,7 +148,7 @@ func describeIndexes(p *Planner) string {
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)
-		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.reservedWork))
+		lines = append(lines, fmt.Sprint("tenant ", name, " ", owner.weight, owner.liveTasks, owner.specWeight, owner.reserved, owner.started, owner.critical, owner.reservedWork, owner.startedBatch, owner.reservationEnds, owner.limits))
 		if owner.quotaHolders != nil {
 			lines = append(lines, fmt.Sprint("quota holders ", name, owner.quotaHolders.Items()))
 		}
@@ -155,17 +156,22 @@ func describeIndexes(p *Planner) string {
 	for key, counts := range p.margins.exitBatchSizes {
 		lines = append(lines, fmt.Sprint("burst ", key, *counts))
 	}
-	queuedCount := 0
+	queuedCount, requested := 0, fluid.Amount{}
 	for id, w := range p.backlog.waiters {
-		_, hasAlarm := p.backlog.deadlineTimers.Get(w.newItem(w.deadlineTimer))
-		lines = append(lines, fmt.Sprint("waiter ", id, w.minLoad, w.rank, hasAlarm))
+		lines = append(lines, fmt.Sprint("waiter ", id, w.minPower, w.minHeat, w.work, w.end, w.rank, w.request, w.deadlineTimer.getKey() == Never))
 		if w.tier < tierOverQuota && len(p.state.Task(id).Spec.Platforms) == 0 {
 			queuedCount++
 		}
+		if w.isInPlan() {
+			requested = requested.Plus(w.request)
+		}
 	}
 	slices.Sort(lines)
-	counts := p.fleet.all.queues.counts
-	return fmt.Sprintln(strings.Join(lines, "\n"), p.backlog.deadlineTimers.Len(), counts[0]+counts[1]-queuedCount,
+	var planned fluid.Amount
+	for level := range queuedTierCount {
+		planned = planned.Plus(p.fleet.all.plan.queues[level].Sum())
+	}
+	return fmt.Sprintln(strings.Join(lines, "\n"), planned.Minus(requested), p.fleet.all.queues.count-queuedCount,
 		p.tenants.totalWeight, p.tenants.critical, p.fleet.liveBySize, p.backlog.deadlineCounts,
 		p.fleet.requestedLoad, p.fleet.pinnedPowers, p.fleet.totalPinnedPower, p.fleet.platforms["p0"].pinnedPower)
 }

@@ -2,13 +2,14 @@ package planner
 
 import (
 	"math/bits"
-
-	"github.com/tidwall/btree"
+	"slices"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
 const (
@@ -16,47 +17,6 @@ const (
 	sizeClassCount = 16
 	heatClassCount = 3
 )
-
-// batchDelayPercent of its duration is how much later than a standard task a batch task ranks.
-const batchDelayPercent = 10
-
-// displacedRankLead is by how many milliseconds a task that has work or a promised window to lose ranks earlier than others.
-const displacedRankLead = 24 * 3_600_000
-
-// tier selects the queues that a waiter is in.
-type tier int8
-
-const (
-	tierWithinShare tier = iota
-	// tierOverShare gets only the load that no waiter of the first tier can use.
-	tierOverShare
-	// tierOverQuota is in no queue until its tenant's usage falls.
-	tierOverQuota
-	// tierUnqueued cannot use free load now.
-	tierUnqueued
-)
-
-// waitQueues holds a pool's waiters by tier, size class and heat class, so that
-// a search for a waiter that fits a given free load skips the larger ones unseen.
-type waitQueues struct {
-	counts  [tierOverQuota]int
-	byClass [tierOverQuota][sizeClassCount][heatClassCount]*btree.BTreeG[queueItem]
-}
-
-// queueItem orders waiters by key, and then by age.
-type queueItem struct {
-	key    int64
-	id     uint64
-	waiter *waiter
-}
-
-func (a queueItem) precedes(b queueItem) bool { return a.key < b.key || a.key == b.key && a.id < b.id }
-
-func (w *waiter) newItem(key int64) queueItem { return queueItem{key, w.id, w} }
-
-func newQueue() *btree.BTreeG[queueItem] {
-	return btree.NewBTreeGOptions(queueItem.precedes, btree.Options{NoLocks: true})
-}
 
 func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
 
@@ -71,95 +31,188 @@ func getHeatClass(spec *ledgerpb.Spec) int8 {
 	return 2
 }
 
-// computeRank returns the task's key in the queues: least slack first, within its priority.
+// tier is the precedence of a waiter, the highest first. The queued tiers are the classes in reverse.
+type tier int8
+
+const (
+	// tierUrgent has the critical tasks, and those that have work or a reserved window to lose.
+	tierUrgent tier = iota
+	tierStandard
+	tierExcess
+	tierBatch
+	tierDominant
+	tierExcessBatch
+	// tierOverQuota is in no queue until its tenant's usage falls.
+	tierOverQuota
+	// tierUnqueued cannot use free load now.
+	tierUnqueued
+)
+
+// queuedTierCount is the number of tiers that have queues.
+const queuedTierCount = int(tierOverQuota)
+
+func (c class) getTier() tier { return min(tier(classCritical-c), tierExcessBatch) }
+
+// isDemoted reports whether the tier is lower than a task's priority because of its tenant's usage.
+func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t != tierUnqueued }
+
+// waitQueues holds a pool's waiters. Each tier has a row for the waiters that the plan has selected, and then
+// one for the others. A row has a queue for each size and heat class, so a fill skips those that cannot fit unseen.
+type waitQueues struct {
+	count      int
+	tierCounts [queuedTierCount]int
+	// occupied has a bit for each queue of a row that is not empty.
+	occupied [2 * queuedTierCount]uint64
+	rows     [2 * queuedTierCount]*[sizeClassCount * heatClassCount]waiterList
+}
+
+// poolEntry is the membership of a waiter in the queues and the plan of one pool.
+type poolEntry struct {
+	listEntry
+	pool     *pool
+	position fluid.Position
+}
+
+func (q *waitQueues) hasWaiters() bool { return q.count > 0 }
+
+// countThrough returns the number of waiters in the given tier and the higher ones.
+func (q *waitQueues) countThrough(level tier) (count int) {
+	for _, tierCount := range q.tierCounts[:level+1] {
+		count += tierCount
+	}
+	return count
+}
+
+func (w *waiter) getRow() int {
+	if w.isSelected {
+		return 2 * int(w.tier)
+	}
+	return 2*int(w.tier) + 1
+}
+
+func (q *waitQueues) add(entry *listEntry, w *waiter) {
+	row := w.getRow()
+	if q.rows[row] == nil {
+		q.rows[row] = new([sizeClassCount * heatClassCount]waiterList)
+	}
+	q.rows[row][w.column].insert(entry, w, w.rank)
+	q.occupied[row] |= 1 << w.column
+	q.count++
+	q.tierCounts[w.tier]++
+}
+
+func (q *waitQueues) remove(entry *listEntry) {
+	row, column := entry.waiter.getRow(), entry.waiter.column
+	entry.remove()
+	if q.rows[row][column].first == nil {
+		q.occupied[row] &^= 1 << column
+	}
+	q.count--
+	q.tierCounts[entry.waiter.tier]--
+}
+
+// computeRank returns the task's key in the queues of its tier: the least slack first.
 func computeRank(task *ledgerpb.Task) int64 {
-	switch priority := task.Spec.Priority; {
-	case ledger.IsStarted(task) || lifecycle.HasLostReservation(task):
-		return lifecycle.ComputeTargetStart(task) - displacedRankLead
-	case priority == umbrav1.Priority_PRIORITY_CRITICAL:
-		return task.SubmittedAt
-	case priority == umbrav1.Priority_PRIORITY_BATCH:
-		return lifecycle.ComputeTargetStart(task) + task.Spec.Duration*batchDelayPercent/100
+	rank := roundDown(lifecycle.ComputeTargetStart(task), task.Spec.Duration/rankPrecisionDivisor)
+	if ledger.IsStarted(task) || lifecycle.HasLostReservation(task) {
+		return rank - displacedRankLead
 	}
-	return lifecycle.ComputeTargetStart(task)
+	return rank
 }
 
-func (q *waitQueues) hasWaiters() bool { return q.counts != [tierOverQuota]int{} }
+// priorityRankStep separates the priorities among a tenant's demoted waiters. It exceeds any rank.
+const priorityRankStep = 1 << 56
 
-func (q *waitQueues) add(level tier, item queueItem) {
-	w := item.waiter
-	queue := &q.byClass[level][getSizeClass(w.minLoad.Power)][w.heatClass]
-	if *queue == nil {
-		*queue = newQueue()
-	}
-	(*queue).Set(item)
-	q.counts[level]++
+// getTenantRank returns the key of a task with rank among its tenant's demoted waiters, which are in order of priority.
+func getTenantRank(spec *ledgerpb.Spec, rank int64) int64 {
+	return rank + priorityRankStep*int64(umbrav1.Priority_PRIORITY_CRITICAL-spec.Priority)
 }
 
-// remove deletes the item if it is present. It is absent from a platform that appeared after the waiter.
-func (q *waitQueues) remove(level tier, item queueItem) {
-	w := item.waiter
-	if queue := q.byClass[level][getSizeClass(w.minLoad.Power)][w.heatClass]; queue != nil {
-		if _, found := queue.Delete(item); found {
-			q.counts[level]--
-		}
-	}
-}
-
-func (t tier) isDemoted() bool { return t == tierOverShare || t == tierOverQuota }
-
-// setTier moves the waiter of task to the queues of another tier.
-func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier) {
-	if w.tier == target {
+// setTier moves the waiter of task to the queues of another tier or row.
+func (p *Planner) setTier(w *waiter, task *ledgerpb.Task, target tier, isSelected bool) {
+	if w.tier == target && w.isSelected == isSelected {
 		return
 	}
-	item, owner := w.newItem(w.rank), w.owner
+	p.fleet.dequeueWaiter(w)
+	p.tenants.countWaiter(w, task.Spec, -1)
+	w.tier, w.isSelected = target, isSelected
+	p.fleet.enqueueWaiter(w, task.Spec)
+	p.tenants.countWaiter(w, task.Spec, 1)
+}
+
+func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
+	if w.tier >= tierOverQuota {
+		return
+	}
 	var buffer [4]*pool
-	for _, pool := range p.fleet.listPools(task.Spec, buffer[:0]) {
-		if w.tier < tierOverQuota {
-			pool.queues.remove(w.tier, item)
-		}
-		if target < tierOverQuota {
-			pool.queues.add(target, item)
-		}
+	pools := f.listPools(spec, buffer[:0])
+	w.entries = slices.Grow(w.firstEntry[:0], len(pools))[:len(pools)]
+	for index, pool := range pools {
+		w.entries[index].pool = pool
+		pool.queues.add(&w.entries[index].listEntry, w)
 	}
-	if w.tier.isDemoted() {
-		p.tenants.removeDemotedWaiter(w, task)
-	}
-	if target.isDemoted() {
-		owner.addDemotedWaiter(w, task, target)
-	}
-	w.tier = target
+	f.addToPlans(w)
 }
 
-// newDemotedItem returns the key in tenant.demoted of a waiter in level. Those over quota are in order of priority.
-func (w *waiter) newDemotedItem(task *ledgerpb.Task, level tier) queueItem {
-	if level == tierOverQuota {
-		return w.newItem(w.rank + overQuotaRankStep*int64(umbrav1.Priority_PRIORITY_CRITICAL-task.Spec.Priority))
+func (f *fleet) dequeueWaiter(w *waiter) {
+	if w.tier >= tierOverQuota {
+		return
 	}
-	return w.newItem(w.rank)
+	f.removeFromPlans(w)
+	for index := range w.entries {
+		w.entries[index].pool.queues.remove(&w.entries[index].listEntry)
+	}
+	w.entries = nil
 }
 
-func (t *tenant) addDemotedWaiter(w *waiter, task *ledgerpb.Task, level tier) {
-	if t.demoted == nil {
-		t.demoted = newQueue()
-	}
-	t.demoted.Set(w.newDemotedItem(task, level))
-	if level == tierOverQuota {
-		t.overQuotaCounts[task.Spec.Priority]++
-	}
-}
-
-func (t *tenantIndex) removeDemotedWaiter(w *waiter, task *ledgerpb.Task) {
+// countWaiter observes that the waiter enters or leaves its tier, as sign is 1 or -1.
+func (t *tenantIndex) countWaiter(w *waiter, spec *ledgerpb.Spec, sign int) {
 	owner := w.owner
-	owner.demoted.Delete(w.newDemotedItem(task, w.tier))
-	if owner.demoted.Len() == 0 {
-		owner.demoted = nil
+	switch {
+	case w.tier == tierStandard || w.tier == tierBatch:
+		queued := &owner.queued[w.tier/tierBatch]
+		*queued = queued.Plus(getShareLoad(spec).Times(int64(sign)))
+	case !w.tier.isDemoted():
+		return
+	case sign > 0:
+		owner.addDemotedWaiter(w, spec)
+	default:
+		owner.removeDemotedWaiter(w)
 	}
 	if w.tier == tierOverQuota {
-		owner.overQuotaCounts[task.Spec.Priority]--
-		// Waiters of a lower priority may have waited only for this one.
+		owner.overQuotaCounts[spec.Priority] += sign
+	}
+	if sign < 0 && (w.tier == tierOverQuota || !w.tier.isDemoted()) {
+		// Others may have waited only for this one.
 		t.markUnderShare(owner)
+	}
+}
+
+// demotedWaiters holds the waiters of one tenant that its share or its quota has demoted.
+type demotedWaiters struct {
+	list waiterList
+	// selected sums those that the plan has selected.
+	selected fluid.Queue
+}
+
+func (t *tenant) addDemotedWaiter(w *waiter, spec *ledgerpb.Spec) {
+	if t.demoted == nil {
+		t.demoted = &demotedWaiters{}
+	}
+	key := getTenantRank(spec, w.rank)
+	t.demoted.list.insert(&w.tenantEntry.listEntry, w, key)
+	if w.isSelected {
+		w.tenantEntry.position = t.demoted.selected.Add(key, w.request)
+	}
+}
+
+func (t *tenant) removeDemotedWaiter(w *waiter) {
+	w.tenantEntry.remove()
+	if w.isSelected {
+		t.demoted.selected.Remove(w.tenantEntry.position, w.request)
+	}
+	if t.demoted.list.first == nil {
+		t.demoted = nil
 	}
 }
 
@@ -168,42 +221,76 @@ func (p *Planner) findTier(task *ledgerpb.Task, owner *tenant) tier {
 	if _, isExceeded := p.checkQuota(task, owner); isExceeded {
 		return tierOverQuota
 	}
-	if !ledger.IsStarted(task) && p.classifyTask(task, owner) <= classOverShare {
-		return tierOverShare
-	}
-	return tierWithinShare
+	return p.findShareTier(task, owner)
 }
 
-// promoteWaiters returns demoted waiters to the first tier, as far as their tenant's fallen usage allows.
+// findShareTier is findTier for a task that its quota allows. The tenant's other waiters
+// within its share count against that too, so that a flood cannot fill the plan of its priority.
+func (p *Planner) findShareTier(task *ledgerpb.Task, owner *tenant) tier {
+	if ledger.IsStarted(task) {
+		return tierUrgent
+	}
+	rank := p.classifyTask(task, owner)
+	switch {
+	case rank.isBeyondShare():
+	case lifecycle.HasLostReservation(task):
+		return tierUrgent
+	case rank == classStandard && p.reachesMinShare(owner.started.Minus(owner.startedBatch).Plus(owner.queued[0]), owner, owner):
+		return tierExcess
+	case rank == classBatch && p.reachesMinShare(owner.started.Plus(owner.queued[0]).Plus(owner.queued[1]), owner, owner):
+		return tierExcessBatch
+	}
+	return rank.getTier()
+}
+
+// findWaiterTier is findTier for a task that may have the waiter w, which then does not count against itself.
+func (p *Planner) findWaiterTier(task *ledgerpb.Task, owner *tenant, w *waiter) tier {
+	if w == nil || w.tier != tierStandard && w.tier != tierBatch {
+		return p.findTier(task, owner)
+	}
+	return p.findDemotion(task, w)
+}
+
+// promoteWaiters raises the tiers of demoted waiters, as far as their tenant's fallen usage allows.
 func (p *Planner) promoteWaiters(now int64) {
-	for ; len(p.tenants.underShare) > 0 && p.committer.IsWithinCostLimit(); p.committer.AddCost(1) {
+	for len(p.tenants.underShare) > 0 && p.committer.IsWithinCostLimit() {
+		p.committer.AddCost(1)
 		owner := p.tenants.underShare[0]
-		// usage assumes that each promoted waiter gets a reservation.
-		usage := *owner
-		for owner.demoted != nil {
-			if !p.committer.IsWithinCostLimit() {
-				return
-			}
-			item, _ := owner.demoted.Min()
-			w, task := item.waiter, p.state.Task(item.id)
-			if p.findTier(task, &usage) >= w.tier {
-				break
-			}
-			if w.tier == tierOverQuota {
-				p.setRetry(w, now)
-			}
-			if ledger.IsStarted(task) {
-				// Its retry tries its own cell before any other may pull it.
-				p.setTier(w, task, tierUnqueued)
-			} else {
-				p.setTier(w, task, tierWithinShare)
-			}
-			usage.overQuotaCounts = owner.overQuotaCounts
-			usage.started = usage.started.Plus(getShareLoad(task.Spec))
-			usage.reserved = usage.reserved.Plus(getShareLoad(task.Spec))
-			usage.reservedWork += computeQuotaWork(task)
+		if !p.promoteTenantWaiters(now, owner) {
+			return
 		}
 		owner.isUnderShare = false
 		p.tenants.underShare = p.tenants.underShare[1:]
 	}
+}
+
+// promoteTenantWaiters returns false if it has stopped at the cost limit.
+func (p *Planner) promoteTenantWaiters(now int64, owner *tenant) bool {
+	// These assume that each promoted waiter gets a reservation.
+	var promotedLoad timeline.Load
+	var promotedWork int64
+	for owner.demoted != nil {
+		if !p.committer.IsWithinCostLimit() {
+			return false
+		}
+		w := owner.demoted.list.first.waiter
+		task, usage := p.state.Task(w.id), *owner
+		usage.reserved = usage.reserved.Plus(promotedLoad)
+		usage.reservedWork += promotedWork
+		target := p.findTier(task, &usage)
+		if target >= w.tier {
+			break
+		}
+		if w.tier == tierOverQuota {
+			p.setRetry(w, now)
+		}
+		if ledger.IsStarted(task) {
+			// Its retry tries its own cell before any other may pull it.
+			target = tierUnqueued
+		}
+		p.setTier(w, task, target, w.isSelected)
+		promotedLoad = promotedLoad.Plus(getShareLoad(task.Spec))
+		promotedWork += computeQuotaWork(task)
+	}
+	return true
 }

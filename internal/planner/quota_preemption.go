@@ -15,9 +15,6 @@ import (
 // A tenant's quota goes to its tasks by priority. A task gets none while one of a higher
 // priority waits for it, and a critical task takes it from the tenant's other tasks.
 
-// overQuotaRankStep separates the priorities among the waiters that are over quota. It exceeds any rank.
-const overQuotaRankStep = 1 << 56
-
 // maxQuotaVictims bounds the size of a transaction that takes quota.
 const maxQuotaVictims = ledger.MaxTasksPerCell
 
@@ -56,7 +53,7 @@ func (t *tenant) countQuotaHolder(task *ledgerpb.Task, sign int64) {
 // resetQuotaHolders creates or drops owner.quotaHolders, which only a tenant with a hard
 // quota pays for. It reports whether the tenant has reservations that the new index lacks.
 func (p *Planner) resetQuotaHolders(owner *tenant) bool {
-	if limits := p.getQuota(owner.name); limits.runningPower == 0 && limits.reservedWork == 0 {
+	if limits := owner.limits; limits.runningPower == 0 && limits.reservedWork == 0 {
 		owner.quotaHolders = nil
 	} else if owner.quotaHolders == nil {
 		owner.quotaHolders = btree.NewBTreeGOptions(quotaHolder.precedes, btree.Options{NoLocks: true})
@@ -88,7 +85,7 @@ func (p *Planner) listQuotaVictims(now int64, task *ledgerpb.Task, owner *tenant
 	if task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL || owner.quotaHolders == nil || !lifecycle.IsImmediate(now, task.Spec.EarliestStart) {
 		return nil
 	}
-	limits, usage := p.getQuota(owner.name), *owner
+	limits, usage := owner.limits, *owner
 	var victimIDs []uint64
 	var lastCause lifecycle.Cause
 	blockingCause, isExceeded := limits.check(task, &usage)

@@ -6,20 +6,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
-// A job is relocated for a task with minRelocationRatio times its power, if it
-// has minRelocationSlack and its data crosses the backplane in maxRelocationWireTime milliseconds.
-const (
-	minRelocationRatio    = 6
-	minRelocationSlack    = 1_000
-	maxRelocationWireTime = 100
-)
-
-// Relocated jobs can expect the power that exits free in a second over freedPowerDivisor.
-const freedPowerDivisor = 4
-
-// relocationLoss is the cost of a move as lost work: 10 J in microjoules.
-const relocationLoss = 10_000_000
-
 // relocations decides whether the fleet can absorb more relocated jobs.
 //
 // Small jobs spread over all cells, so a task that needs most of one finds no
@@ -54,7 +40,7 @@ func (p *Planner) computeRelocatablePower(now int64, incoming *ledgerpb.Task) in
 	for bucket := index.findNext(getBucket(jobPower) + 1); bucket < bucketCount; bucket = index.findNext(bucket + 1) {
 		cellCount += len(index.buckets[bucket])
 	}
-	return int64(max(0, cellCount))*jobPower + p.relocations.lastFreedPower/freedPowerDivisor
+	return int64(max(0, cellCount))*jobPower + p.relocations.lastFreedPower
 }
 
 // isRelocatable reports whether a running task may lose its profile to incoming, in the expectation that another cell pulls it.

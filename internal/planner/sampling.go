@@ -6,20 +6,6 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-const (
-	// probeCount bounds the cells that one search tries. A pool of at most that many is searched exhaustively.
-	probeCount = 32
-	// maxPackedTasks keeps best fit from piling small tasks onto one cell.
-	maxPackedTasks = 128
-)
-
-// In a fleet of minBatchingCellCount cells or more, a cell is rarely in the CPU's
-// cache. Up to maxPlacementBatchLength tasks of one millisecond then share a cell.
-const (
-	minBatchingCellCount    = 1024
-	maxPlacementBatchLength = 16
-)
-
 // placementBatch is the cell that the last sample chose for a task without constraints.
 type placementBatch struct {
 	cell   *cellEntry

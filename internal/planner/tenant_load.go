@@ -16,13 +16,12 @@ func (p *Planner) MeasureTenant(name string) (held, waiting *ledgerpb.Quota) {
 	var power, work int64
 	if owner.demoted != nil {
 		waiterCount := 0
-		owner.demoted.Scan(func(item queueItem) bool {
-			if w := item.waiter; w.tier == tierOverQuota {
+		for entry := owner.demoted.list.first; entry != nil && waiterCount < maxMeasuredWaiters; entry = entry.next {
+			if w := entry.waiter; w.tier == tierOverQuota {
 				power, work = power+w.power, work+computeQuotaWork(p.state.Task(w.id))
 			}
 			waiterCount++
-			return waiterCount < maxMeasuredWaiters
-		})
+		}
 	}
 	toMicrojoules := func(millijoules int64) int64 { return 1000 * min(millijoules, math.MaxInt64/1000) }
 	held = &ledgerpb.Quota{RunningPower: owner.reserved.Power, CriticalPower: owner.critical.Power, ReservedWork: toMicrojoules(owner.reservedWork), LiveTasks: owner.countQuotaTasks()}

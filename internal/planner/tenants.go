@@ -10,6 +10,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/base/hashindex"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
@@ -20,43 +21,58 @@ const DefaultLiveTasks = 1_000_000
 // A task counts against the limit on live tasks once more for each specBytesPerTask of its spec, which bounds a tenant's memory.
 const specBytesPerTask = 1024
 
-// A tenant's share of each of the fleet's resources is its weight over the weights of all
-// tenants with live tasks. Among thousands of tenants that would be less than
-// one job, so each unit of weight is worth at least a minimum share.
-const (
-	minSharePercent         = 10
-	minCriticalSharePercent = 5
-	// A tenant loses started work to others only beyond a share with the minimum minDominantPercent.
-	minDominantPercent = 25
-	// maxCriticalPercent of the fleet can have the critical class, so a 35% cut spares it.
-	maxCriticalPercent = 60
-)
-
 // class is the precedence that a task has now: its priority, unless a share is exceeded.
 type class int
 
 const (
 	// classOverrun is for a job that has used up its run time. It yields to every task, and displaces none.
 	classOverrun class = iota
-	classOverShare
+	// classExcessBatch is for a batch task beyond its tenant's share.
+	classExcessBatch
+	// classDominant is for any other task of a tenant that is beyond its share and holds or requests minDominantPercent of the fleet.
+	classDominant
 	classBatch
+	// classExcess is for a standard task beyond its tenant's share.
+	classExcess
 	classStandard
 	classCritical
 )
+
+// isBeyondShare reports whether the class yields to every task within its tenant's share.
+func (c class) isBeyondShare() bool { return c == classExcessBatch || c == classDominant }
+
+// getPriorityClass returns the class of a task within every share.
+func getPriorityClass(spec *ledgerpb.Spec) class {
+	switch spec.Priority {
+	case umbrav1.Priority_PRIORITY_CRITICAL:
+		return classCritical
+	case umbrav1.Priority_PRIORITY_BATCH:
+		return classBatch
+	}
+	return classStandard
+}
 
 // tenant is the usage of a tenant with live tasks.
 type tenant struct {
 	name      string
 	weight    int64
+	limits    quota
 	liveTasks int64
 	// specWeight is how many more tasks the large specs count as, one for each specBytesPerTask.
 	specWeight int64
 	// These sum getUsage. critical has only the critical tasks, and started leaves out the future reservations.
 	reserved, critical, started timeline.Load
+	// startedBatch is the part of started that is batch. queued sums the waiters in tierStandard and in tierBatch.
+	startedBatch timeline.Load
+	queued       [2]timeline.Load
+	// requestedPower sums the live tasks that are not batch.
+	requestedPower int64
+	// reservationEnds sums the watts of the reservations, and their products with the ends, which may overflow.
+	reservationEnds fluid.Amount
 	// reservedWork is in millijoules, so that the sum cannot overflow.
 	reservedWork int64
 	// demoted holds the waiters that were set aside because of a share or a quota.
-	demoted      *btree.BTreeG[queueItem]
+	demoted      *demotedWaiters
 	isUnderShare bool
 	// overQuotaCounts counts the waiters in tierOverQuota by priority. Its last element is always 0.
 	overQuotaCounts [umbrav1.Priority_PRIORITY_CRITICAL + 2]int
@@ -99,7 +115,8 @@ func (p *Planner) getTenant(name string) *tenant {
 	if owner := p.tenants.byName.Get(name); owner != nil {
 		return owner
 	}
-	return &tenant{name: name, weight: p.getQuota(name).weight}
+	limits := p.getQuota(name)
+	return &tenant{name: name, weight: limits.weight, limits: limits}
 }
 
 // replaceTenantUsage observes the replacement of old by task, one of which may be nil.
@@ -141,10 +158,16 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 		return
 	}
 	owner.liveTasks += sign
+	if task.Spec.Priority != umbrav1.Priority_PRIORITY_BATCH {
+		owner.requestedPower += sign * task.Spec.Power
+	}
 	usage := getUsage(task).Times(sign)
 	owner.reserved = owner.reserved.Plus(usage)
 	if ledger.IsStarted(task) {
 		owner.started = owner.started.Plus(usage)
+		if task.Spec.Priority == umbrav1.Priority_PRIORITY_BATCH {
+			owner.startedBatch = owner.startedBatch.Plus(usage)
+		}
 	}
 	if task.Spec.Priority == umbrav1.Priority_PRIORITY_CRITICAL {
 		owner.critical = owner.critical.Plus(usage)
@@ -153,6 +176,10 @@ func (t *tenantIndex) countTask(owner *tenant, task *ledgerpb.Task, sign int64) 
 	if holdsReservation(task) {
 		owner.reservedWork += sign * computeQuotaWork(task)
 		owner.countQuotaHolder(task, sign)
+	}
+	if len(task.Reservation) > 0 {
+		watts := sign * toWatts(task.Spec.Power)
+		owner.reservationEnds = owner.reservationEnds.Plus(fluid.Amount{Power: watts, Work: watts * lifecycle.GetReservationEnd(task)})
 	}
 }
 
@@ -212,7 +239,8 @@ func (p *Planner) observeQuotas(change *ledger.Change) {
 	isIndexIncomplete := false
 	for _, name := range names {
 		if owner := p.tenants.byName.Get(name); owner != nil {
-			weight := p.getQuota(name).weight
+			owner.limits = p.getQuota(name)
+			weight := owner.limits.weight
 			p.tenants.totalWeight += weight - owner.weight
 			owner.weight = weight
 			p.tenants.markUnderShare(owner)
@@ -262,7 +290,7 @@ func (p *Planner) isWithinCriticalShare(owner, preemptor *tenant, ownUsage timel
 		return false
 	}
 	others := owner.critical.Minus(ownUsage)
-	if limit := p.getQuota(owner.name).criticalPower; limit != 0 {
+	if limit := owner.limits.criticalPower; limit != 0 {
 		return others.Power == 0 || others.Power < limit
 	}
 	return !p.fleet.reachesShare(others, p.computeShare(owner, preemptor, minCriticalSharePercent))
@@ -287,13 +315,27 @@ func (p *Planner) classifyTaskAgainst(task *ledgerpb.Task, owner, preemptor *ten
 	if ledger.HasAdvanceReservation(task) {
 		usage = owner.reserved
 	}
-	switch {
-	case (p.tenants.totalWeight > owner.weight || preemptor != owner) && p.fleet.reachesShare(usage.Minus(ownUsage), p.computeShare(owner, preemptor, minSharePercent)):
-		return classOverShare
-	case priority == umbrav1.Priority_PRIORITY_BATCH:
+	usage = usage.Minus(ownUsage)
+	isAlone := p.tenants.totalWeight <= owner.weight && preemptor == owner
+	if priority == umbrav1.Priority_PRIORITY_BATCH {
+		if !isAlone && p.reachesMinShare(usage, owner, preemptor) {
+			return classExcessBatch
+		}
 		return classBatch
 	}
-	return classStandard
+	usage = usage.Minus(owner.startedBatch)
+	switch {
+	case isAlone || !p.reachesMinShare(usage, owner, preemptor):
+		return classStandard
+	case p.fleet.reachesShare(usage.Max(timeline.Load{Power: owner.requestedPower - task.Spec.Power}), p.computeShare(owner, preemptor, minDominantPercent)):
+		return classDominant
+	}
+	return classExcess
+}
+
+// reachesMinShare reports whether usage fills the share of owner in any resource.
+func (p *Planner) reachesMinShare(usage timeline.Load, owner, preemptor *tenant) bool {
+	return !usage.FitsIn(p.fleet.minShare) && p.fleet.reachesShare(usage, p.computeShare(owner, preemptor, minSharePercent))
 }
 
 // checkQuota returns the quota that a first reservation for the task would exceed, if any.
@@ -301,7 +343,7 @@ func (p *Planner) checkQuota(task *ledgerpb.Task, owner *tenant) (lifecycle.Caus
 	if holdsReservation(task) {
 		return lifecycle.Cause{}, false
 	}
-	cause, isExceeded := p.getQuota(owner.name).check(task, owner)
+	cause, isExceeded := owner.limits.check(task, owner)
 	if !isExceeded && owner.hasPrecedingQuotaWaiter(task) {
 		cause, isExceeded = lifecycle.NewCause(umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED, umbrav1.Resource_RESOURCE_POWER, task.Spec.Power, 0), true
 	}

@@ -141,17 +141,6 @@ func TestSeveralFloodsLeaveSmallTenantsTheirPower(t *testing.T) {
 	}
 }
 
-func TestBatchTaskFinishesUnderStandardOverload(t *testing.T) {
-	s := newTestShard(t, 1, 1)
-	for index := range 120 {
-		s.submitMany(fmt.Sprint("tenant", index%40, "/", index, "-"), 3, 100, 10*second, minute)
-		if s.advance(second); index == 60 {
-			s.submit("batch", 100, 10*second, 55*second, asBatch)
-		}
-	}
-	s.expectStatus("batch", pb.Status_STATUS_SUCCEEDED)
-}
-
 func TestMovingTaskWithoutSourceReservationCountsAgainstQuota(t *testing.T) {
 	s := newTestShard(t, 1, 2)
 	s.setQuota(&pb.Quota{Tenant: "default", RunningPower: 1600 * watt})

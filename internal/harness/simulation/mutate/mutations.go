@@ -37,7 +37,7 @@ func listMutations() []mutation {
 			{"planner/cut.go", "transaction.Tasks = plan.listRevisions(", "_ = plan.listRevisions("},
 		}},
 		{name: "deadline-wake-up", edits: []edit{
-			{"planner/backlog.go", "deadlineTimer: lifecycle.ComputeExpiry(task),", "deadlineTimer: Never,"},
+			{"planner/backlog.go", "p.setDeadlineTimer(w, p.backlog.planDeadlineTimer(w, task))", "p.setDeadlineTimer(w, Never)"},
 		}},
 		{name: "restart-rule", edits: []edit{
 			{"consensus/node.go", "state: RecoveryProbing,", "state: RecoveryActive,"},

@@ -1,0 +1,199 @@
+package planner
+
+import (
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// poolPlan is the fluid plan of one pool: the power that becomes free, and by tier the selected waiters and the arrivals that take it.
+//
+// It selects a waiting task if it has a start for it. Only selected tasks count against later ones, are offered free load
+// first within their tier, and search for an advance reservation. The others are told that they are unlikely to run.
+type poolPlan struct {
+	// supply is nil for a platform until a task waits for it, which spares every other start and exit the update.
+	supply  *fluid.Supply
+	queues  [queuedTierCount]fluid.Queue
+	inflows [queuedTierCount]fluid.Inflow
+	starts  startRates
+}
+
+// estimate is when a task without a reservation is expected to start. That is Never if the plan does not select it.
+type estimate int64
+
+func (e estimate) isSelected() bool { return e != Never }
+
+func toWatts(milliwatts int64) int64 { return timeline.DivideUp(milliwatts, 1000) }
+
+// computeRequest returns the size of the work that no reservation of a started task covers, or of all that a pending task has left.
+func computeRequest(task *ledgerpb.Task) fluid.Amount {
+	power, duration := toWatts(task.Spec.Power), computeWaitingWork(task)/task.Spec.Power
+	return fluid.Amount{Power: power, Work: power * min(duration+lifecycle.ProfilePadding, maxPlanHorizon)}
+}
+
+func computeWaitingWork(task *ledgerpb.Task) int64 {
+	if ledger.IsStarted(task) {
+		return lifecycle.ComputeUncoveredWork(task)
+	}
+	return max(0, ledger.ComputeTotalWork(task)-task.WorkDone)
+}
+
+// divideRequest returns the part of request that each of poolCount platforms expects.
+func divideRequest(request fluid.Amount, poolCount int) fluid.Amount {
+	return fluid.Amount{Power: timeline.DivideUp(request.Power, int64(poolCount)), Work: request.Work / int64(poolCount)}
+}
+
+// isInPlan reports whether the plans count the waiter, which is queued. An advance reservation is in their supply instead.
+func (w *waiter) isInPlan() bool {
+	return w.isSelected && !w.isOverdue && w.reservedCell == nil && w.tier < tierOverQuota
+}
+
+func (f *fleet) addToPlans(w *waiter) {
+	if !w.isInPlan() {
+		return
+	}
+	w.position = f.all.plan.queues[w.tier].Add(w.rank, w.request)
+	for index := range w.entries {
+		if entry := &w.entries[index]; entry.pool != f.all {
+			entry.position = entry.pool.plan.queues[w.tier].Add(w.rank, divideRequest(w.request, len(w.entries)))
+		}
+	}
+}
+
+func (f *fleet) removeFromPlans(w *waiter) {
+	if !w.isInPlan() {
+		return
+	}
+	f.all.plan.queues[w.tier].Remove(w.position, w.request)
+	for index := range w.entries {
+		if entry := &w.entries[index]; entry.pool != f.all {
+			entry.pool.plan.queues[w.tier].Remove(entry.position, divideRequest(w.request, len(w.entries)))
+		}
+	}
+}
+
+// countArrival adds a new task, which competes in the given tier, to the inflows.
+func (f *fleet) countArrival(task *ledgerpb.Task, level tier) {
+	power := toWatts(task.Spec.Power)
+	request := fluid.Amount{Power: power, Work: power * min(task.Spec.Duration, maxPlanHorizon)}
+	f.all.plan.inflows[level].Add(task.SubmittedAt, request)
+	for _, name := range task.Spec.Platforms {
+		if platform := f.platforms[name]; platform != nil {
+			platform.plan.inflows[level].Add(task.SubmittedAt, divideRequest(request, len(task.Spec.Platforms)))
+		}
+	}
+}
+
+// planQuery asks when a request with a rank starts, if that is by latest.
+type planQuery struct {
+	now, latest, rank int64
+	request           fluid.Amount
+	spec              *ledgerpb.Spec
+	// waiter is the request's own entry in the plans, or nil.
+	waiter *waiter
+}
+
+// findStart returns when the request starts in the pool if it waits in the given tier, or Never. position may be nil.
+func (p *pool) findStart(query *planQuery, level tier, request fluid.Amount, position *fluid.Position) int64 {
+	plan := &p.plan
+	var ahead fluid.Amount
+	if position != nil {
+		ahead = plan.queues[level].SumBefore(*position)
+	} else {
+		ahead = plan.queues[level].SumThrough(query.rank)
+	}
+	if wait := plan.starts.estimateWait(query.now, level, getSizeClass(query.spec.MinPower), ahead.Power*blockingPercent/100+request.Power); wait <= min(maxMeasuredWait, query.latest-query.now) {
+		return query.now + wait
+	}
+	for higher := range level {
+		ahead = ahead.Plus(plan.queues[higher].Sum())
+		plan.inflows[higher].Advance(query.now)
+	}
+	start, found := p.getSupply(query.now).FindStart(query.latest, ahead.Plus(request), func(wait int64) fluid.Amount {
+		var inflow fluid.Amount
+		for higher := range level {
+			inflow = inflow.Plus(plan.inflows[higher].Predict(wait))
+		}
+		return inflow
+	})
+	if !found {
+		return Never
+	}
+	return start
+}
+
+// findStart returns when the request starts if it waits in the given tier: once the fleet and one of its platforms have the power.
+func (f *fleet) findStart(query *planQuery, level tier) int64 {
+	w := query.waiter
+	isInPlan := w != nil && w.isInPlan() && w.tier == level
+	var position *fluid.Position
+	if isInPlan {
+		position = &w.position
+	}
+	start := f.all.findStart(query, level, query.request, position)
+	if start == Never || len(query.spec.Platforms) == 0 {
+		return start
+	}
+	var buffer [4]*pool
+	pools, platformStart := f.listPools(query.spec, buffer[:0]), int64(Never)
+	for index, pool := range pools {
+		position = nil
+		if isInPlan && len(w.entries) == len(pools) {
+			position = &w.entries[index].position
+		}
+		platformStart = min(platformStart, pool.findStart(query, level, divideRequest(query.request, len(pools)), position))
+	}
+	return max(start, platformStart)
+}
+
+// findStart returns when a demoted request starts if the tenant's tasks hold at most limit watts, or Never.
+// The tasks that hold that power and the demoted ones ahead must first have done their work, except for those still running then.
+func (t *tenant) findStart(query *planQuery, limit int64) int64 {
+	request, w := query.request, query.waiter
+	var ahead fluid.Amount
+	if w != nil && w.isSelected && w.tier.isDemoted() {
+		ahead = t.demoted.selected.SumBefore(w.tenantEntry.position)
+	} else if t.demoted != nil {
+		ahead = t.demoted.selected.SumThrough(getTenantRank(query.spec, query.rank))
+	}
+	limit = max(1, limit/request.Power) * request.Power
+	meanDuration := (ahead.Work + request.Work) / (ahead.Power + request.Power)
+	work := max(0, t.reservationEnds.Work-t.reservationEnds.Power*query.now) + ahead.Work - (limit-request.Power)*meanDuration/2
+	if wait := max(0, work) / limit; wait <= query.latest-query.now {
+		return query.now + wait
+	}
+	return Never
+}
+
+// estimateStart returns when the task, which cannot get a reservation now, is expected to start, if that is by latest.
+func (p *Planner) estimateStart(now, latest int64, task *ledgerpb.Task, owner *tenant) estimate {
+	p.committer.AddCost(1)
+	w := p.backlog.waiters[task.Id]
+	query := planQuery{now: now, latest: max(now, min(latest, now+maxPlanHorizon)), rank: computeRank(task), request: computeRequest(task), spec: task.Spec, waiter: w}
+	var start int64
+	switch level := p.findWaiterTier(task, owner, w); {
+	case level == tierOverQuota:
+		start = owner.findStart(&query, p.getQuotaWatts(task, owner))
+	case level.isDemoted() && p.tenants.totalWeight > owner.weight:
+		// The tenant gets its share in the tier of the task's priority, and anything beyond in this one.
+		start = owner.findStart(&query, toWatts(p.computeShare(owner, owner, minSharePercent)))
+		if start != Never {
+			start = max(start, p.fleet.findStart(&query, getPriorityClass(task.Spec).getTier()))
+		}
+		start = min(start, p.fleet.findStart(&query, level))
+	default:
+		start = p.fleet.findStart(&query, level)
+	}
+	return estimate(max(start, getReadyTime(task)))
+}
+
+// getQuotaWatts returns the power that the tenant's tasks hold while task waits for its quota.
+func (p *Planner) getQuotaWatts(task *ledgerpb.Task, owner *tenant) int64 {
+	if cause, _ := p.checkQuota(task, owner); cause.Resource == umbrav1.Resource_RESOURCE_POWER && owner.limits.runningPower > 0 {
+		return toWatts(owner.limits.runningPower)
+	}
+	return owner.reservationEnds.Power
+}

@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// queueCursor is a position in one queue during a fill.
+type queueCursor struct {
+	entry     *listEntry
+	score     int64
+	missCount int
+}
+
+// fill gives the free load of one cell to waiters.
+type fill struct {
+	planner *Planner
+	now     int64
+	cell    *cellEntry
+	// free is the load that is free now, less headroom.
+	free, headroom         timeline.Load
+	changeCount, missCount int
+}
+
+// fillCell starts waiters on the cell while they fit, row by row of the queues. It examines a bounded number
+// of waiters beyond those that it starts or demotes. It returns false if it has stopped at maxChangesPerPass.
+func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
+	shared, pinned := &p.fleet.all.queues, &cell.platform.queues
+	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
+		return true
+	}
+	f := fill{planner: p, now: now, cell: cell, headroom: cell.cut.predictFall(now, minRampLookahead)}
+	f.updateFreeLoad()
+	for row := range shared.rows {
+		if (shared.occupied[row]|pinned.occupied[row])&f.getColumnMask() == 0 {
+			continue
+		}
+		if row >= 2*int(tierBatch) && p.fleet.isHeldForStandard(now, cell) {
+			break
+		}
+		if !f.fillFromRow(row) {
+			return false
+		}
+	}
+	return true
+}
+
+func (f *fill) updateFreeLoad() { f.free = f.cell.Timeline.At(f.now).Free().Minus(f.headroom) }
+
+// getColumnMask returns the queues of a row whose size class the free power reaches.
+func (f *fill) getColumnMask() uint64 {
+	if f.free.Power <= 0 || f.missCount >= maxMissesPerFill {
+		return 0
+	}
+	return 1<<((getSizeClass(f.free.Power)+1)*heatClassCount) - 1
+}
+
+// fillFromRow merges the queues of one row by score. It returns false if it has stopped at maxChangesPerPass.
+func (f *fill) fillFromRow(row int) bool {
+	p := f.planner
+	cursors := p.scratch.cursors[:0]
+	for _, queues := range [...]*waitQueues{&f.cell.platform.queues, &p.fleet.all.queues} {
+		for mask := queues.occupied[row] & f.getColumnMask(); mask != 0; mask &= mask - 1 {
+			if cursor := (queueCursor{entry: queues.rows[row][bits.TrailingZeros64(mask)].first}); f.seekFittingWaiter(&cursor) {
+				cursors = append(cursors, cursor)
+			}
+		}
+	}
+	p.scratch.cursors = cursors
+	p.committer.AddCost(int64(len(cursors) / 4))
+	for len(cursors) > 0 && f.missCount < maxMissesPerFill {
+		if f.changeCount == maxChangesPerPass {
+			return false
+		}
+		first := 0
+		for index := range cursors {
+			if cursors[index].score < cursors[first].score {
+				first = index
+			}
+		}
+		cursor := &cursors[first]
+		entry := cursor.entry
+		cursor.entry = entry.next
+		if w := entry.waiter; entry.run != nil && w.getRow() == row && f.isWithinFreeLoad(w) && !f.offerLoad(w) {
+			cursor.missCount++
+			f.missCount++
+		}
+		if !f.seekFittingWaiter(cursor) {
+			cursors = slices.Delete(cursors, first, first+1)
+		}
+	}
+	return true
+}
+
+func (f *fill) isWithinFreeLoad(w *waiter) bool {
+	return w.minPower <= f.free.Power && w.minHeat <= max(0, f.free.Heat)
+}
+
+// seekFittingWaiter moves the cursor to the next waiter whose lowest load is free, and reports whether one is near.
+//
+// Its score is its slack for each unit of power; the lowest starts first. Dividing by power gives a large free load to a large
+// task, because small ones find capacity anywhere. Where heat is scarcer than power, a task with more heat counts as less urgent.
+func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
+	for ; cursor.entry != nil && cursor.missCount < maxMissesPerQueue; cursor.entry = cursor.entry.next {
+		w := cursor.entry.waiter
+		if !f.isWithinFreeLoad(w) {
+			cursor.missCount++
+			continue
+		}
+		cursor.score = w.rank - f.now
+		if f.free.Heat < f.free.Power {
+			cursor.score += heatDelayFactor * (w.work / w.power) * int64(w.column%heatClassCount)
+		}
+		if cursor.score > 0 {
+			cursor.score = timeline.MulDiv(cursor.score, 1<<20, w.power)
+		}
+		return true
+	}
+	return false
+}
+
+// offerLoad starts the waiter on the cell, or demotes it if its tenant's usage has grown. It reports whether it has done either.
+func (f *fill) offerLoad(w *waiter) bool {
+	p := f.planner
+	p.committer.AddCost(1)
+	if w.reservedCell != f.cell && !f.canFinish(w) {
+		return false
+	}
+	task := p.state.Task(w.id)
+	if target := p.findDemotion(task, w); target > w.tier {
+		p.setTier(w, task, target, w.isSelected)
+	} else if level := w.tier; p.startWaiter(f.now, task, f.cell) {
+		p.fleet.all.plan.starts.countStart(f.now, level, w)
+		f.cell.platform.plan.starts.countStart(f.now, level, w)
+		f.updateFreeLoad()
+	} else {
+		return false
+	}
+	f.changeCount++
+	return true
+}
+
+// canFinish reports whether the waiter could finish on the cell if it needed no margins. It spares most misses the reading of a record.
+func (f *fill) canFinish(w *waiter) bool {
+	demand := timeline.Demand{
+		Load: timeline.Load{Power: w.power, Heat: w.heat}, MinPower: w.minPower, Work: max(1, w.work),
+		Start: f.now, LatestStart: f.now, End: w.end, Headroom: f.headroom,
+	}
+	profile, found := f.cell.Timeline.Fit(&demand, f.planner.scratch.profile)
+	f.planner.scratch.profile = profile
+	return found
+}
+
+// findDemotion returns the tier that the running tasks of its tenant impose on the waiter of task, or its present one.
+func (p *Planner) findDemotion(task *ledgerpb.Task, w *waiter) tier {
+	if _, isExceeded := p.checkQuota(task, w.owner); isExceeded {
+		return tierOverQuota
+	}
+	if target := p.classifyTask(task, w.owner).getTier(); target.isDemoted() && !ledger.IsStarted(task) && (w.tier != tierUrgent || target != tierExcess) {
+		return target
+	}
+	return w.tier
+}
+
+// startWaiter starts a pending task on the cell if it can run there now, and reports whether it has.
+func (p *Planner) startWaiter(now int64, old *ledgerpb.Task, cell *cellEntry) bool {
+	if ledger.IsStarted(old) {
+		return p.pullTask(now, old, cell)
+	}
+	if p.state.Policy().AdmissionPaused && old.StartedAt == 0 || p.mustAvoid(now, old, cell) {
+		return false
+	}
+	demand := p.newCellDemand(now, old, cell)
+	demand.LatestStart = now
+	if ledger.HasAdvanceReservation(old) {
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(old))
+	}
+	profile, found := p.fitProfile(now, old, cell, &demand)
+	if !found {
+		return false
+	}
+	if _, isBlocked := p.checkHost(old, cell); isBlocked {
+		return false
+	}
+	task := lifecycle.CopyTask(old)
+	cause := p.findBlockingCause(now, old, cell, isAsRequested(now, old, profile))
+	p.assignProfile(now, task, cell, profile)
+	lifecycle.DecideTask(now, task, cause)
+	return p.committer.CommitTasks(now, task) == nil
+}

@@ -1,0 +1,87 @@
+// Package fluid predicts when a waiting task starts, by treating the cells of a pool as one divisible budget.
+//
+// A Supply has the power that becomes free in the future, a Queue the requests that
+// wait for it, and an Inflow those that are still to arrive. Each update and each
+// query takes time that is logarithmic in the number of distinct times.
+//
+// The package is pure. Times are milliseconds, power is watts, and work is watt-milliseconds.
+package fluid
+
+// Amount is the size of one or more requests.
+type Amount struct{ Power, Work int64 }
+
+// Plus returns the sum of a and other.
+func (a Amount) Plus(other Amount) Amount { return Amount{a.Power + other.Power, a.Work + other.Work} }
+
+// Minus returns the difference of a and other.
+func (a Amount) Minus(other Amount) Amount { return Amount{a.Power - other.Power, a.Work - other.Work} }
+
+// The search of FindStart begins with minWait milliseconds, and ends within 1/2^refinementCount of the wait.
+const (
+	minWait         = 128
+	refinementCount = 4
+)
+
+// Supply holds the future changes of a pool's free power: limits that rise or fall, and reservations that begin or end.
+//
+// It omits the power that is free at present. A task waits only if it could not use
+// that, so it lies in pieces that are too small, or lacks heat or memory, and some always will.
+type Supply struct {
+	// changes maps a time to the change of power, and to that change multiplied by the time.
+	// The products overflow, but the differences that measure takes of them are exact.
+	changes sumTree
+	now     int64
+}
+
+// AddChange changes the free power by power from time on. It ignores a time that has passed.
+func (s *Supply) AddChange(time, power int64) {
+	if time > s.now && power != 0 {
+		s.changes.add(time, Amount{power, power * time})
+	}
+}
+
+// Advance discards the changes up to now, unless an earlier call had a later time.
+func (s *Supply) Advance(now int64) {
+	if now > s.now {
+		s.now = now
+		_, s.changes.root = splitTree(s.changes.root, now)
+	}
+}
+
+// measure returns the power that has become free by time, and its integral until then.
+func (s *Supply) measure(time int64) Amount {
+	sum := s.changes.sumThrough(time)
+	return Amount{sum.Power, sum.Power*time - sum.Work}
+}
+
+// canStart reports whether every request of demand has started after wait.
+//
+// Requests take power as it becomes free, and return it after their mean duration,
+// so the integral of that power starts further requests at that rate.
+func (s *Supply) canStart(wait int64, demand Amount) bool {
+	free := s.measure(s.now + wait)
+	return free.Power+free.Work/max(1, demand.Work/demand.Power) >= demand.Power
+}
+
+// FindStart returns when the last request of demand starts, if that is by latest.
+// predictInflow returns the requests that overtake it during a wait.
+func (s *Supply) FindStart(latest int64, demand Amount, predictInflow func(wait int64) Amount) (int64, bool) {
+	canStart := func(wait int64) bool { return s.canStart(wait, demand.Plus(predictInflow(wait))) }
+	// A falling limit or a high inflow can close an opening again, so the search goes forward.
+	maxWait := latest - s.now
+	low, high := int64(0), min(minWait, maxWait)
+	for !canStart(high) {
+		if high == maxWait {
+			return 0, false
+		}
+		low, high = high, min(2*high, maxWait)
+	}
+	for count := 0; count < refinementCount && low > 0; count++ {
+		if middle := (low + high) / 2; canStart(middle) {
+			high = middle
+		} else {
+			low = middle
+		}
+	}
+	return s.now + high, true
+}

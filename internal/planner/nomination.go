@@ -1,0 +1,193 @@
+package planner
+
+import (
+	"cmp"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// nomination is what the planner proposes for a pending task. Making one changes nothing.
+type nomination struct {
+	// cell is nil if the task must wait. profile is valid until the next search.
+	cell    *cellEntry
+	profile []timeline.Grant
+	// victims holds the next revisions of the preempted tasks.
+	victims []*ledgerpb.Task
+	cause   lifecycle.Cause
+	// start is the estimate for a task that must wait, or 0 if there is no basis for one.
+	start estimate
+}
+
+// checkPolicy returns why the task may not get a reservation now, whatever is free.
+func (p *Planner) checkPolicy(task *ledgerpb.Task, owner *tenant) (lifecycle.Cause, bool) {
+	if p.state.Policy().AdmissionPaused && task.StartedAt == 0 {
+		return lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_ADMISSION_PAUSED}, true
+	}
+	return p.checkQuota(task, owner)
+}
+
+func (p *Planner) getShortBacklog() int { return max(minShortBacklog, len(p.fleet.all.members)) }
+
+func (p *Planner) isBacklogShort() bool { return len(p.backlog.waiters) < p.getShortBacklog() }
+
+// computeReservationTime returns when a task that waits in the given tier reserves in advance, in a long backlog.
+func (p *Planner) computeReservationTime(task *ledgerpb.Task, level tier) int64 {
+	if level == tierUrgent || task.StartedAt != 0 {
+		return 0
+	}
+	lead := task.Spec.Duration * reservationLeadPercent / 100
+	if p.fleet.isLarge(task.Spec) {
+		lead = task.Spec.Duration * largeLeadPercent / 100
+	}
+	return lifecycle.ComputeExpiry(task) - lifecycle.GetTargetLead(task) - lead - (p.computeStartMargin(task) - lifecycle.MinFinishMargin)
+}
+
+// nominateTask proposes a reservation for task, which is pending and has none, or estimates its wait.
+func (p *Planner) nominateTask(now int64, task *ledgerpb.Task, owner *tenant) nomination {
+	cause, isBlocked := p.checkPolicy(task, owner)
+	if !isBlocked {
+		return p.nominateForTarget(now, task, owner)
+	}
+	if cause.Reason != umbrav1.ReasonCode_REASON_CODE_QUOTA_EXCEEDED {
+		return nomination{cause: cause}
+	}
+	if quotaVictims := p.listQuotaVictims(now, task, owner); quotaVictims != nil {
+		if nominee := p.nominateForTarget(now, task, owner); nominee.cell != nil {
+			nominee.victims = mergeRevisions(quotaVictims, nominee.victims)
+			return nominee
+		}
+	}
+	return nomination{cause: cause, start: p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)}
+}
+
+// nominateForTarget is nominatePlacement with Task.NeededBy as the deadline, for as long as that can be met.
+func (p *Planner) nominateForTarget(now int64, task *ledgerpb.Task, owner *tenant) nomination {
+	lead := lifecycle.GetTargetLead(task)
+	if lead == 0 || now >= lifecycle.ComputeExpiry(task)-lead {
+		return p.nominatePlacement(now, task, owner)
+	}
+	hastened := lifecycle.CopyTask(task)
+	ledger.ReviseSpec(hastened).Deadline = task.NeededBy
+	nominee := p.nominatePlacement(now, hastened, owner)
+	if nominee.start == Never {
+		nominee.start = p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
+	}
+	return nominee
+}
+
+// nominatePlacement is nominateTask for a task that policy and quota allow.
+func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenant) nomination {
+	// 1. Take load that is free now, or that overrunning jobs hold.
+	search := p.newSearch(now, task)
+	latestStart, preferredCells := search.demand.LatestStart, p.listPreferredCells(task)
+	search.demand.LatestStart = search.demand.Start
+	search.searchCells(preferredCells)
+	if search.best != nil {
+		return search.nominateBest()
+	}
+	if plan := p.reclaimOverruns(now, task, search.demand.Start); plan != nil {
+		return plan.nominateIncoming(task)
+	}
+
+	// 2. Ask the plan. In a long backlog, a task goes on only if it is selected and urgent, or has precedence.
+	start := p.estimateStart(now, lifecycle.ComputeExpiry(task), task, owner)
+	rank := p.classifyTask(task, owner)
+	hasPrecedence := rank == classCritical || p.isBelowFairShare(owner)
+	isUrgent := now >= p.computeReservationTime(task, rank.getTier())
+	isEntitled := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || rank >= classExcess && p.fleet.all.queues.countThrough(tierExcess) < entitledBacklogFactor*p.getShortBacklog())
+	if !isEntitled && !p.isBacklogShort() {
+		return search.nominateWait(start)
+	}
+
+	// 3. Search for an advance reservation. A lower class only learns when it could have one, until it is urgent.
+	search.demand.LatestStart = latestStart
+	search.searchCells(preferredCells)
+	if search.best != nil && !isEntitled && !isUrgent && rank < classExcess {
+		return search.nominateWait(max(start, estimate(search.getProfile()[0].Start)))
+	}
+
+	// 4. Preempt others.
+	if plan := p.considerPreemption(&search, rank, hasPrecedence, isUrgent); plan != nil {
+		return plan.nominateIncoming(task)
+	}
+	if search.best != nil {
+		return search.nominateBest()
+	}
+	return search.nominateWait(start)
+}
+
+// considerPreemption returns a plan that serves the task better than the
+// search's result, if the task is entitled to one. A task with precedence
+// postpones others to start sooner. Any other does so only if it is urgent,
+// is interrupted or not small, and nothing else fits. One that needs most of a cell may then also relocate.
+func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrgent bool) *cellPlan {
+	task := s.task
+	if s.best != nil {
+		minGain := task.Spec.Duration / minGainDivisor
+		if !hasPrecedence || s.getProfile()[0].Start <= s.demand.Start+minGain {
+			return nil
+		}
+		if plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay); plan != nil && getEnd(plan.incoming)+minGain < s.bestCost {
+			return plan
+		}
+		return nil
+	}
+	if plan := p.reclaimOverruns(s.now, task, Never); plan != nil {
+		return plan
+	}
+	isInterrupted := task.StartedAt != 0
+	if !hasPrecedence && (!isUrgent || !isInterrupted && (rank < classExcess || getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses)) {
+		return nil
+	}
+	plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay)
+	if plan == nil && isUrgent && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
+		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByRelocation)
+	}
+	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {
+		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByEviction)
+	}
+	return plan
+}
+
+// nominateBest proposes the best placement that the search has found.
+func (s *search) nominateBest() nomination {
+	profile := s.getProfile()
+	return nomination{cell: s.best, profile: profile, cause: s.planner.findBlockingCause(s.now, s.task, s.best, isAsRequested(s.now, s.task, profile))}
+}
+
+// nominateIncoming proposes the plan's preemption, for the task that planPreemption has added.
+func (c *cellPlan) nominateIncoming(task *ledgerpb.Task) nomination {
+	victims := c.listRevisions(umbrav1.ReasonCode_REASON_CODE_PREEMPTED)
+	c.removeIncoming()
+	return nomination{cell: c.cell, profile: c.incoming, victims: victims, cause: findShortfall(&c.budget, max(c.now, task.Spec.EarliestStart), task)}
+}
+
+// nominateWait proposes that the search's task waits until start.
+func (s *search) nominateWait(start estimate) nomination {
+	if host := cmp.Or(s.best, s.firstHost); host != nil {
+		return nomination{cause: s.planner.findBlockingCause(s.now, s.task, host, false), start: start}
+	}
+	return nomination{cause: cmp.Or(s.blockingCause, lifecycle.Cause{Reason: umbrav1.ReasonCode_REASON_CODE_NO_ELIGIBLE_CELL}), start: start}
+}
+
+// applyNomination gives task, a new record, the nominated reservation or estimate, and its
+// decision. It returns the next revisions of the victims, which must commit in the same transaction.
+func (p *Planner) applyNomination(now int64, task *ledgerpb.Task, nominee *nomination) []*ledgerpb.Task {
+	if nominee.cell != nil {
+		p.assignProfile(now, task, nominee.cell, nominee.profile)
+	}
+	lifecycle.DecideTask(now, task, nominee.cause)
+	switch decision := task.Decision; {
+	case nominee.start == 0:
+	case nominee.start.isSelected():
+		decision.WindowStart = int64(nominee.start)
+		decision.WindowEnd = decision.WindowStart + lifecycle.ComputeRemainingWork(now, task)/task.Spec.Power
+	default:
+		decision.WindowUnlikely = true
+	}
+	return nominee.victims
+}

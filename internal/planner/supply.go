@@ -1,0 +1,82 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+)
+
+// addReservation subtracts segments from supply, which may be nil, multiplied by sign.
+func addReservation(supply *fluid.Supply, segments []*ledgerpb.Segment, sign int64) {
+	if supply == nil {
+		return
+	}
+	for _, segment := range segments {
+		power, tolerance := sign*toWatts(segment.Power), (segment.End-segment.Start)/supplyPrecisionDivisor
+		supply.AddChange(roundDown(segment.Start, tolerance), -power)
+		supply.AddChange(-roundDown(-segment.End, tolerance), power)
+	}
+}
+
+// supplyChange is a step of a limit.
+type supplyChange struct{ time, watts int64 }
+
+// listSupplyChanges appends to changes when and by how many watts the limit that the cell, which may be nil, offers to new tasks changes.
+func listSupplyChanges(changes []supplyChange, cell *ledgerpb.Cell) []supplyChange {
+	if !ledger.IsSchedulable(cell) || cell.Cordoned {
+		return changes
+	}
+	var previous int64
+	addStep := func(time, power int64) {
+		watts := toWatts(max(0, power))
+		changes, previous = append(changes, supplyChange{time, watts - previous}), watts
+	}
+	if len(cell.MaintenanceWindows) > 0 {
+		for _, limit := range ledger.ComputeCustomerLimits(cell) {
+			addStep(limit.Start, limit.Load.Power)
+		}
+	} else {
+		for _, step := range cell.Limits {
+			addStep(step.Start, step.Power-cell.Telemetry.GetSafetyPower())
+		}
+	}
+	return changes[min(1, len(changes)):]
+}
+
+// replaceSupplyLimits changes supplies, of which any may be nil, for the replacement of old by cell. Either may be nil.
+// A publication mostly repeats the distant part of its forecast, which is skipped.
+func replaceSupplyLimits(old, cell *ledgerpb.Cell, supplies ...*fluid.Supply) {
+	var buffers [2][48]supplyChange
+	removed, added := listSupplyChanges(buffers[0][:0], old), listSupplyChanges(buffers[1][:0], cell)
+	for len(removed) > 0 && len(added) > 0 && removed[len(removed)-1] == added[len(added)-1] {
+		removed, added = removed[:len(removed)-1], added[:len(added)-1]
+	}
+	for _, supply := range supplies {
+		if supply == nil {
+			continue
+		}
+		for _, change := range removed {
+			supply.AddChange(change.time, -change.watts)
+		}
+		for _, change := range added {
+			supply.AddChange(change.time, change.watts)
+		}
+	}
+}
+
+// getSupply returns the pool's supply as of now. The first call for a platform reads its tasks.
+func (p *pool) getSupply(now int64) *fluid.Supply {
+	if p.plan.supply == nil {
+		p.plan.supply = &fluid.Supply{}
+		for _, cell := range p.members {
+			replaceSupplyLimits(nil, cell.Record, p.plan.supply)
+			for task := range cell.Tasks() {
+				if task.Cell == cell.name {
+					addReservation(p.plan.supply, task.Reservation, 1)
+				}
+			}
+		}
+	}
+	p.plan.supply.Advance(now)
+	return p.plan.supply
+}

@@ -1,0 +1,96 @@
+package planner
+
+import (
+	"math/bits"
+
+	"github.com/tidwall/btree"
+)
+
+// waiterList orders waiters by a key, and those with one key by their insertion.
+//
+// It is a linked list with an index of the last entry of each key. Many waiters share a
+// key, so the index is small, and removing an entry seldom touches it.
+type waiterList struct {
+	first *listEntry
+	runs  btree.Map[int64, *listRun]
+}
+
+// listEntry is the membership of a waiter in one list. Its run is nil while it is in none.
+type listEntry struct {
+	previous, next *listEntry
+	run            *listRun
+	waiter         *waiter
+}
+
+// listRun is the entries of a list that have one key.
+type listRun struct {
+	key  int64
+	last *listEntry
+	list *waiterList
+}
+
+// getKey returns the key of the entry, or Never if it is nil or in no list.
+func (e *listEntry) getKey() int64 {
+	if e == nil || e.run == nil {
+		return Never
+	}
+	return e.run.key
+}
+
+// insert adds w to the list through entry, which is in no list.
+func (l *waiterList) insert(entry *listEntry, w *waiter, key int64) {
+	*entry = listEntry{waiter: w}
+	l.runs.Descend(key, func(_ int64, run *listRun) bool {
+		entry.previous, entry.run = run.last, run
+		return false
+	})
+	if entry.getKey() != key {
+		entry.run = &listRun{key: key, list: l}
+		l.runs.Set(key, entry.run)
+	}
+	entry.run.last = entry
+	link := &l.first
+	if entry.previous != nil {
+		link = &entry.previous.next
+	}
+	entry.next, *link = *link, entry
+	if entry.next != nil {
+		entry.next.previous = entry
+	}
+}
+
+// remove takes the entry out of its list, if it is in one. Its next entry stays valid, for an iteration to continue.
+func (e *listEntry) remove() {
+	run := e.run
+	if run == nil {
+		return
+	}
+	if e.previous == nil {
+		run.list.first = e.next
+	} else {
+		e.previous.next = e.next
+	}
+	if e.next != nil {
+		e.next.previous = e.previous
+	}
+	if run.last == e {
+		run.last = e.previous
+		if e.previous == nil || e.previous.run != run {
+			run.list.runs.Delete(run.key)
+		}
+	}
+	e.run = nil
+}
+
+// reschedule moves the entry of w to time in the list, or out of any list if time is Never.
+func (l *waiterList) reschedule(entry *listEntry, w *waiter, time int64) {
+	entry.remove()
+	if time != Never {
+		l.insert(entry, w, time)
+	}
+}
+
+// roundDown returns time with a precision of between a half and the whole of tolerance, so that more times are equal.
+func roundDown(time, tolerance int64) int64 {
+	return time &^ (1<<bits.Len64(uint64(max(0, tolerance))>>1) - 1)
+}
