@@ -119,9 +119,12 @@ func addDecisionFields(rows *table, decision *umbrav1.Decision, now time.Time) {
 	if window := decision.GetWindow(); window.GetStart() != nil {
 		rows.addField("Planned start", formatTimeFrom(window.Start, now))
 		rows.addField("Planned end", formatTimeFrom(window.End, now))
-		if window.Reserved {
+		switch {
+		case window.Reserved:
 			rows.addField("Window", strings.TrimSuffix("reserved on "+decision.Cell, " on "))
-		} else {
+		case window.Unlikely:
+			rows.addField("Window", "the last that meets the deadline; the task is unlikely to run")
+		default:
 			rows.addField("Window", "an estimate; nothing is reserved yet")
 		}
 	}

@@ -62,6 +62,7 @@ func (c Converter) ConvertDecision(decision *umbrav1.Decision) Decision {
 		DecidedAt:   c.convertTime(decision.GetDecidedAt()),
 		WindowStart: c.convertTime(decision.GetWindow().GetStart()),
 		IsReserved:  decision.GetWindow().GetReserved(),
+		IsUnlikely:  decision.GetWindow().GetUnlikely(),
 		Resource:    convertEnum(umbrav1.Resource_name, decision.GetReason().GetResource()),
 		Requested:   decision.GetReason().GetRequested(),
 		Available:   decision.GetReason().GetAvailable(),

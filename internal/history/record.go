@@ -174,6 +174,7 @@ type Decision struct {
 	DecidedAt   time.Duration `json:"decided_at"`
 	WindowStart time.Duration `json:"window_start,omitempty"`
 	IsReserved  bool          `json:"is_reserved,omitempty"`
+	IsUnlikely  bool          `json:"is_unlikely,omitempty"`
 	// Resource is empty if the reason has no quantities.
 	Resource  string  `json:"resource,omitempty"`
 	Requested float64 `json:"requested,omitempty"`

@@ -166,7 +166,7 @@ func (s *statistics) observeTask(now int64, old, task *ledgerpb.Task) {
 		s.MaxBacklog = max(s.MaxBacklog, s.waitingCount)
 		s.firstDecisions[task.Id] = quality.Task{
 			DecidedAt: toElapsed(now), WindowStart: toElapsed(decision.WindowStart), IsDeferred: isDeferred, IsReserved: decision.WindowReserved,
-			IsRejectedInitially: task.Status == ledgerpb.Status_STATUS_REJECTED,
+			IsUnlikely: decision.WindowUnlikely, IsRejectedInitially: task.Status == ledgerpb.Status_STATUS_REJECTED,
 		}
 		s.FirstOutcomes[decision.Outcome.String()]++
 		if isDeferred {

@@ -141,7 +141,7 @@ func (g *guardCounts) observeTask(task *history.Task, last *history.Revision, en
 	g.quality.AddTask(quality.Task{
 		Tenant: task.Tenant, WattSeconds: wattSeconds, IsStandard: request.Priority == standardPriority, Duration: request.Duration, Deadline: request.Deadline,
 		DecidedAt: first.Time, WindowStart: first.Decision.WindowStart, IsDeferred: first.Decision.Outcome == history.OutcomeDeferred,
-		IsReserved: first.Decision.IsReserved, IsRejectedInitially: first.State == history.StateRejected,
+		IsReserved: first.Decision.IsReserved, IsUnlikely: first.Decision.IsUnlikely, IsRejectedInitially: first.State == history.StateRejected,
 		StartedAt: startTime, HasStarted: startTime != history.Never, IsRejected: last.State == history.StateRejected,
 		IsFinishedInTime: isFinishedInTime, IsOpen: !last.IsFinished() && request.Deadline > end,
 	})
