@@ -11,30 +11,39 @@ import (
 	"github.com/kobalt-orbital/umbra/cmd/umbra/internal/taskfile"
 )
 
+var errNoMatch = exitError{errors.New("no task matches the filter"), exitNotFound}
+
 // filterFlags selects tasks.
 type filterFlags struct {
 	labels, states, outcomes []string
-	cell, prefix             string
+	cell, group, prefix      string
 }
 
 func addFilterFlags(command *cobra.Command) *filterFlags {
 	filter, flags := &filterFlags{}, command.Flags()
-	flags.StringArrayVarP(&filter.labels, "label", "l", nil, "only tasks with this label, as `KEY=VALUE`; repeat it to require several")
+	filter.addNameFlags(command)
 	flags.StringSliceVar(&filter.states, "state", nil, "only tasks in one of these `states`, such as pending,running")
 	flags.StringSliceVar(&filter.outcomes, "outcome", nil, "only tasks with one of these `outcomes`, such as deferred,needs_approval")
 	flags.StringVar(&filter.cell, "cell", "", "only tasks on the cell with this `name`")
-	flags.StringVar(&filter.prefix, "prefix", "", "only tasks whose ID starts with this `text`")
 	completeFlag(command, "state", listEnumNames[umbrav1.TaskState]()...)
 	completeFlag(command, "outcome", listEnumNames[umbrav1.Outcome]()...)
 	return filter
 }
 
+// addNameFlags adds the flags that select by what a task was submitted with.
+func (f *filterFlags) addNameFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringArrayVarP(&f.labels, "label", "l", nil, "only tasks with this label, as `KEY=VALUE`; repeat it to require several")
+	flags.StringVarP(&f.group, "group", "g", "", "only tasks of the group with this `name`")
+	flags.StringVar(&f.prefix, "prefix", "", "only tasks whose ID starts with this `text`")
+}
+
 func (f *filterFlags) isEmpty() bool {
-	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell+f.prefix == ""
+	return len(f.labels)+len(f.states)+len(f.outcomes) == 0 && f.cell+f.group+f.prefix == ""
 }
 
 func (f *filterFlags) newFilter(tenant string, requestIDs []string) (filter *umbrav1.TaskFilter, err error) {
-	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, RequestIds: requestIDs, RequestIdPrefix: f.prefix}
+	filter = &umbrav1.TaskFilter{Tenant: tenant, Cell: f.cell, Group: f.group, RequestIds: requestIDs, RequestIdPrefix: f.prefix}
 	if err := taskfile.MergePairs(&filter.Labels, f.labels); err != nil {
 		return nil, newUsageError("--label: %w", err)
 	}
@@ -77,7 +86,7 @@ func selectTasks(command *cobra.Command, cluster *connection, requestIDs []strin
 	}
 	tasks, err = collectTasks(command.Context(), cluster, filter)
 	if err == nil && len(tasks) == 0 {
-		err = exitError{errors.New("no task matches the filter"), exitNotFound}
+		err = errNoMatch
 	}
 	return tasks, err
 }

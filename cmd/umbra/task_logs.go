@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode"
@@ -9,24 +10,40 @@ import (
 	"github.com/spf13/cobra"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/units"
 )
 
 func newTaskLogsCommand() *cobra.Command {
-	var follow bool
 	command := &cobra.Command{
-		Use:               "logs ID",
+		Use:               "logs {ID | --group NAME | --label KEY=VALUE}",
 		Short:             "Print a job's stdout to standard output, and its stderr to standard error",
-		Example:           "  umbra task logs mosaic-17 --follow",
-		Args:              cobra.ExactArgs(1),
+		Long:              "Print a job's stdout to standard output, and its stderr to standard error.\nWith a filter, print those of each task in turn, after a line with its ID.",
+		Example:           "  umbra task logs mosaic-17 --follow\n  umbra task logs --group arctic --state failed",
+		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: completeRequestIDs,
-		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
-			return cluster.ReadLogs(command.Context(), cluster.tenant, arguments[0], follow, func(piece *umbrav1.ReadLogsResponse) error {
-				return printLogPiece(command, piece)
-			})
-		}),
 	}
-	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the task has finished")
+	shouldFollow := command.Flags().BoolP("follow", "f", false, "keep printing until the task has finished")
+	filter := addFilterFlags(command)
+	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		tasks, err := selectTasks(command, cluster, arguments, filter)
+		for _, task := range tasks {
+			if !filter.isEmpty() && task.Spec.GetExec() == nil {
+				continue
+			}
+			if !filter.isEmpty() {
+				heading := &umbrav1.Task{Tenant: task.Tenant, RequestId: task.RequestId}
+				err = cmp.Or(err, printResult(command, heading, func(rows *table) { rows.addRow("==> " + task.RequestId + " <==") }))
+			}
+			err = cmp.Or(err, cluster.ReadLogs(command.Context(), cluster.tenant, task.RequestId, *shouldFollow, func(piece *umbrav1.ReadLogsResponse) error {
+				return printLogPiece(command, piece)
+			}))
+			if client.IsRetryable(err) || command.Context().Err() != nil {
+				break
+			}
+		}
+		return err
+	})
 	return command
 }
 

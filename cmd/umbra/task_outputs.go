@@ -1,7 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -14,22 +17,36 @@ import (
 func newTaskOutputsCommand() *cobra.Command {
 	var outputDirectory string
 	var isState bool
+	filter := &filterFlags{}
 	command := &cobra.Command{
-		Use:   "outputs ID [NAME...]",
+		Use:   "outputs {ID [NAME...] | --group NAME | --label KEY=VALUE}",
 		Short: "List or download a task's committed outputs",
 		Long: `List a task's committed outputs, also while it runs. A NAME selects an output,
 or all those in a directory. With --output they are downloaded too; run the
 command again to resume, or to get the outputs that were committed since.
+With a filter, the outputs of each task are in a directory named after it.
 
 With --state the files are those of the last checkpoint of a task that failed or
 was rejected.`,
-		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued",
-		Args:              cobra.MinimumNArgs(1),
+		Example:           "  umbra task outputs mosaic-17\n  umbra task outputs mosaic-17 tiles --output results\n  umbra task outputs mosaic-17 --state --output rescued\n  umbra task outputs --group arctic --output results",
 		ValidArgsFunction: completeRequestIDs,
 		RunE: runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
 			listFiles, downloadFiles := cluster.ListOutputs, cluster.DownloadOutputs
 			if isState {
 				listFiles, downloadFiles = cluster.ListStateFiles, cluster.DownloadStateFiles
+			}
+			if len(arguments) == 0 || !filter.isEmpty() {
+				tasks, err := selectTasks(command, cluster, arguments, filter)
+				if err != nil {
+					return err
+				}
+				return collectOutputs(command, tasks, func(requestID, directory string) ([]*umbrav1.OutputFile, error) {
+					outputs, err := listFiles(command.Context(), cluster.tenant, requestID)
+					if err == nil && outputDirectory != "" && len(outputs) > 0 {
+						err = downloadFiles(command.Context(), cluster.tenant, requestID, outputs, filepath.Join(outputDirectory, directory), nil)
+					}
+					return outputs, err
+				})
 			}
 			outputs, err := listFiles(command.Context(), cluster.tenant, arguments[0])
 			if err == nil && len(arguments) > 1 {
@@ -48,7 +65,32 @@ was rejected.`,
 	}
 	command.Flags().StringVarP(&outputDirectory, "output", "o", "", "`directory` to download to")
 	command.Flags().BoolVar(&isState, "state", false, "select the files of the last checkpoint instead of the outputs")
+	filter.addNameFlags(command)
 	return command
+}
+
+// collectOutputs prints the outputs that fetch returns for each of tasks, below the name of its directory.
+func collectOutputs(command *cobra.Command, tasks []*umbrav1.Task, fetch func(requestID, directory string) ([]*umbrav1.OutputFile, error)) error {
+	lists, err := callConcurrently(len(tasks), func(index int) (*umbrav1.ListOutputsResponse, error) {
+		requestID := tasks[index].RequestId
+		directory := url.PathEscape(requestID)
+		if strings.Trim(directory, ".") == "" {
+			directory = strings.ReplaceAll(directory, ".", "%2E")
+		}
+		outputs, err := fetch(requestID, directory)
+		if err != nil {
+			return nil, addTaskID("read the outputs of", requestID, err)
+		}
+		for _, output := range outputs {
+			output.Name = directory + "/" + output.Name
+		}
+		return &umbrav1.ListOutputsResponse{Outputs: outputs}, nil
+	})
+	var outputs []*umbrav1.OutputFile
+	for _, list := range lists {
+		outputs = append(outputs, list.Outputs...)
+	}
+	return errors.Join(printOutputs(command, outputs), err)
 }
 
 func selectOutputs(outputs []*umbrav1.OutputFile, names []string) ([]*umbrav1.OutputFile, error) {

@@ -55,7 +55,6 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 		if err != nil {
 			return nil, exitError{err, exitUsage}
 		}
-		originByID := map[string]string{}
 		for _, task := range tasks {
 			for i, values := range fieldValues {
 				if values != nil {
@@ -68,6 +67,13 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 			if err := errors.Join(err, task.Finish()); err != nil {
 				return nil, exitError{addOrigin(task, err), exitUsage}
 			}
+		}
+		tasks, err = taskfile.ExpandArrays(tasks)
+		if err != nil {
+			return nil, exitError{err, exitUsage}
+		}
+		originByID := map[string]string{}
+		for _, task := range tasks {
 			if origin, ok := originByID[task.RequestID]; ok {
 				return nil, newUsageError("%s: the ID %q is also that of the task at %s", task.Origin, task.RequestID, origin)
 			}

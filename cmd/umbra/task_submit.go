@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,7 +30,8 @@ can be repeated. A relative deadline counts from the first submission: a repeate
 does not change it, and says so.`,
 		Example: `  umbra task submit --id hello --power 120W --duration 10s --deadline 1h --wait -- echo hello
   umbra task submit --power 300W --min-power 100W --duration 90m --deadline 6h --state 20MB --synthetic
-  umbra task submit tiles.yaml --label campaign=arctic`,
+  umbra task submit tiles.yaml --label campaign=arctic
+  umbra task submit --id tile --array 200 --power 50W --duration 1m --deadline 6h -- sh -c 'echo $UMBRA_ARRAY_INDEX'`,
 	}
 	readTasks := addTaskSourceFlags(command)
 	shouldWait := command.Flags().Bool("wait", false, "wait until the tasks finish, and exit with 3 unless all succeed")
@@ -106,7 +108,11 @@ func submitTasks(command *cobra.Command, cluster *connection, tasks []*taskfile.
 	for i, task := range tasks {
 		requests[i] = &umbrav1.SubmitTaskRequest{Tenant: cluster.tenant, RequestId: task.RequestID, Spec: task.Spec}
 	}
-	results, _ := cluster.SubmitMany(ctx, requests) // The error is also in the results that it affects.
+	results, err := cluster.SubmitMany(ctx, requests)
+	// Any other error is also in the results that it affects.
+	if status.Code(err) == codes.InvalidArgument && !slices.ContainsFunc(results, func(result client.SubmitResult) bool { return result.Err == nil }) {
+		return nil, err
+	}
 	retrySpecs := make([]*umbrav1.TaskSpec, len(tasks))
 	defer reportUnchangedTimes(command.ErrOrStderr(), tasks, retrySpecs)
 	return callConcurrently(len(tasks), func(i int) (*umbrav1.Task, error) {

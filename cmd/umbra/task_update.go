@@ -13,13 +13,18 @@ import (
 
 func newTaskCancelCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "cancel {ID... | --label KEY=VALUE}",
+		Use:               "cancel {ID... | --group NAME | --label KEY=VALUE}",
 		Short:             "Cancel tasks by ID, or a tenant's unfinished tasks that match a filter",
-		Example:           "  umbra task cancel mosaic-17\n  umbra task cancel --label campaign=arctic --state pending",
+		Example:           "  umbra task cancel mosaic-17\n  umbra task cancel --group arctic\n  umbra task cancel --label campaign=arctic --state pending",
 		ValidArgsFunction: completeRequestIDs,
 	}
 	filter := addFilterFlags(command)
 	command.RunE = runConnected(connectAsTenant, func(command *cobra.Command, cluster *connection, arguments []string) error {
+		if len(arguments) == 0 {
+			if isDone, err := cancelMatchingTasks(command, cluster, filter); isDone || err != nil {
+				return err
+			}
+		}
 		selected, err := selectTasks(command, cluster, arguments, filter)
 		if err != nil {
 			return err

@@ -89,7 +89,7 @@ func printTaskChange(command *cobra.Command, task *umbrav1.Task, at time.Time) e
 
 func newTaskWaitCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "wait {ID... | --label KEY=VALUE}",
+		Use:               "wait {ID... | --group NAME | --label KEY=VALUE}",
 		Short:             "Wait until tasks finish, and exit with 3 unless all succeed",
 		Example:           "  umbra task wait --label campaign=arctic --timeout 2h",
 		ValidArgsFunction: completeRequestIDs,

@@ -1,8 +1,9 @@
 """Submission in batches."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
+from graphlib import CycleError, TopologicalSorter
 
-from umbra._model import Message, Task
+from umbra._model import Message, Task, TaskSpec
 from umbra._transport import Transport, UmbraError, encode_message
 
 MAX_BATCH_REQUESTS = 256
@@ -11,6 +12,19 @@ MAX_BATCH_BYTES = 1 << 20
 ERROR_CODES = """ok canceled unknown invalid_argument deadline_exceeded not_found already_exists permission_denied
     resource_exhausted failed_precondition aborted out_of_range unimplemented internal unavailable data_loss
     unauthenticated""".split()  # noqa: SIM905
+
+
+def order_by_dependencies(specs: Mapping[str, TaskSpec]) -> tuple[list[str], list[str]]:
+    """Return the request IDs that depend on none of the others, and the rest, each after its dependencies."""
+    edges = {
+        request_id: [dependency for dependency in (*spec.depends_on, *spec.input_tasks) if dependency in specs]
+        for request_id, spec in specs.items()
+    }
+    try:
+        dependent_ids = [request_id for request_id in TopologicalSorter(edges).static_order() if edges[request_id]]
+    except CycleError as error:
+        raise ValueError(f"the dependencies form a cycle: {' -> '.join(map(repr, reversed(error.args[1])))}") from None
+    return [request_id for request_id in specs if not edges[request_id]], dependent_ids
 
 
 def split_into_batches(requests: Iterable[Message]) -> Iterator[list[Message]]:

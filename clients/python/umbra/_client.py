@@ -7,12 +7,25 @@ import warnings
 from base64 import b64decode
 from collections.abc import Callable, Generator, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime, timedelta
 from itertools import chain
 from pathlib import Path
 from typing import Literal, Self, TypeVar
+from urllib.parse import quote
 
-from umbra._batch import split_into_batches, submit_batch
-from umbra._model import Decision, Message, Outcome, Task, TaskSpec, TaskState, list_strings
+from umbra._batch import order_by_dependencies, split_into_batches, submit_batch
+from umbra._model import (
+    Decision,
+    Message,
+    Outcome,
+    Priority,
+    Task,
+    TaskSpec,
+    TaskState,
+    format_duration,
+    format_time,
+    list_strings,
+)
 from umbra._transfer import (
     TRANSFER_SILENCE_SECONDS,
     ProgressCallback,
@@ -31,6 +44,8 @@ DEVELOPMENT_TENANT = "example"
 MAX_CONCURRENT_CALLS = 16
 MAX_WATCHED_IDS = 100
 PAGE_SIZE = 1000
+# A server answers a call about many tasks only when it has handled them all.
+BULK_SILENCE_SECONDS = 20
 # A server sends an empty response on an idle watch about once a second.
 WATCH_SILENCE_SECONDS = 3
 
@@ -131,11 +146,30 @@ class Client:
     def submit_many(self, specs: Mapping[str, TaskSpec]) -> dict[str, Task | UmbraError]:
         """Submit in concurrent batches, and return each request ID's task or the error that refused it.
 
-        It raises UmbraError if the cluster stays unavailable. Calling it again with the same specs is safe.
+        A task is submitted after those that it depends on, and a cycle raises ValueError. It raises UmbraError
+        if the cluster stays unavailable. Calling it again with the same specs is safe.
         """
-        requests = (self._get_key(request_id) | {"spec": spec.to_message()} for request_id, spec in specs.items())
-        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch), split_into_batches(requests))
-        return dict(zip(specs, chain.from_iterable(batches), strict=True))
+
+        def make_batches(request_ids: list[str]) -> Iterator[list[Message]]:
+            return split_into_batches(self._get_key(key) | {"spec": specs[key].to_message()} for key in request_ids)
+
+        independent_ids, dependent_ids = order_by_dependencies(specs)
+        batches = map_concurrently(lambda batch: submit_batch(self._transport, batch), make_batches(independent_ids))
+        batches += [submit_batch(self._transport, batch) for batch in make_batches(dependent_ids)]
+        results = dict(zip(independent_ids + dependent_ids, chain.from_iterable(batches), strict=True))
+        return {request_id: results[request_id] for request_id in specs}
+
+    def submit_array(self, request_id: str, spec: TaskSpec, size: int) -> list[str]:
+        """Submit size tasks with one spec, and return their request IDs, which are request_id-0 and so on.
+
+        Each job gets its index as UMBRA_ARRAY_INDEX. The group defaults to request_id. Rejections cause a warning.
+        """
+        request = self._get_key(request_id) | {"spec": spec.to_message(), "size": size}
+        response = self._transport.call("TaskService/SubmitTaskArray", request, BULK_SILENCE_SECONDS)
+        if rejected_count := response.get("rejectedCount"):
+            reason = Task.from_message(response["firstRejected"]).decision.reason.message
+            warnings.warn(f"{rejected_count} of {size} tasks were rejected: {reason}", stacklevel=2)
+        return [f"{request_id}-{index}" for index in range(size)]
 
     def plan(self, spec: TaskSpec) -> Decision:
         """Return the decision that spec would get now, and submit nothing."""
@@ -153,6 +187,50 @@ class Client:
     def cancel(self, request_id: str) -> Task:
         return Task.from_message(self._transport.call("TaskService/CancelTask", self._get_key(request_id))["task"])
 
+    def cancel_all(self, *, group: str = "", labels: Mapping[str, str] | None = None) -> int:
+        """Cancel the unfinished tasks that match both arguments, and return their number. None of them starts again."""
+        request = {"tenant": self._tenant, "group": group, "labels": dict(labels or {})}
+        response = self._transport.call("TaskService/CancelTasks", request, BULK_SILENCE_SECONDS)
+        return int(response.get("cancelledCount", 0))
+
+    def update(
+        self,
+        request_id: str,
+        *,
+        deadline: datetime | timedelta | None = None,
+        priority: Priority | None = None,
+        max_duration: timedelta | None = None,
+    ) -> Task:
+        """Change an unfinished task, and return it with its new decision. A timedelta deadline counts from now."""
+        return self._amend_task("UpdateTask", request_id, deadline, priority, max_duration)
+
+    def requeue(
+        self,
+        request_id: str,
+        *,
+        deadline: datetime | timedelta | None = None,
+        priority: Priority | None = None,
+        max_duration: timedelta | None = None,
+    ) -> Task:
+        """Continue a failed or rejected task from its last checkpoint, with the changes of update."""
+        return self._amend_task("RequeueTask", request_id, deadline, priority, max_duration)
+
+    def _amend_task(
+        self,
+        method: str,
+        request_id: str,
+        deadline: datetime | timedelta | None,
+        priority: Priority | None,
+        max_duration: timedelta | None,
+    ) -> Task:
+        changes = {
+            "deadline": format_time("deadline", deadline, datetime.now(UTC)),
+            "priority": priority,
+            "maxDuration": format_duration(max_duration),
+        }
+        request = self._get_key(request_id) | {"changes": changes}
+        return Task.from_message(self._transport.call(f"TaskService/{method}", request)["task"])
+
     def list_decisions(self, request_id: str) -> list[Decision]:
         """Return a task's decisions, oldest first."""
         response = self._transport.call("TaskService/ListDecisions", self._get_key(request_id))
@@ -161,6 +239,7 @@ class Client:
     def list_tasks(
         self,
         *,
+        group: str = "",
         labels: Mapping[str, str] | None = None,
         states: Sequence[TaskState] = (),
         outcomes: Sequence[Outcome] = (),
@@ -168,7 +247,7 @@ class Client:
         """Yield the tasks that match every argument."""
         task_filter: Message = {"tenant": self._tenant, "labels": dict(labels or {})}
         task_filter |= {"states": list_strings("states", states), "outcomes": list_strings("outcomes", outcomes)}
-        return self._list_matching_tasks(task_filter)
+        return self._list_matching_tasks(task_filter | ({"group": group} if group else {}))
 
     def _list_matching_tasks(self, task_filter: Message) -> Iterator[Task]:
         page_token = ""
@@ -219,6 +298,19 @@ class Client:
             if timeout is not None and time.monotonic() - start_time > timeout:
                 raise TimeoutError(f"{len(unfinished_ids)} tasks are unfinished after {timeout} s")
         return {request_id: latest[request_id] for request_id in request_ids}
+
+    def wait_all(
+        self,
+        *,
+        group: str = "",
+        labels: Mapping[str, str] | None = None,
+        timeout: float | None = None,
+        on_change: Callable[[Task], None] | None = None,
+    ) -> dict[str, Task]:
+        """Call wait_many for the tasks that match group and labels now. It raises UmbraError if there is none."""
+        if not (request_ids := [task.request_id for task in self.list_tasks(group=group, labels=labels)]):
+            raise UmbraError("not_found", f"no task has group={group!r} and labels={labels!r}")
+        return self.wait_many(request_ids, timeout=timeout, on_change=on_change)
 
     def _follow_tasks(self, request_ids: set[str]) -> Iterator[list[Task]]:
         """Yield the tasks' present states and then their changes, and start again if the cursor expires."""
@@ -272,6 +364,18 @@ class Client:
         paths = {name: resolve_output_path(Path(directory), name) for name in sizes}
         map_concurrently(lambda name: download_output(self._transport, key, name, sizes[name], paths[name]), sizes)
         return list(paths.values())
+
+    def download_all_outputs(
+        self, directory: StrPath, *, group: str = "", labels: Mapping[str, str] | None = None
+    ) -> dict[str, list[Path]]:
+        """Call download_outputs for each matching task, into a directory named after its URL-encoded request ID."""
+
+        def download_task(request_id: str) -> list[Path]:
+            name = quote(request_id, safe="") if request_id.strip(".") else request_id.replace(".", "%2E")
+            return self.download_outputs(request_id, Path(directory, name))
+
+        request_ids = [task.request_id for task in self.list_tasks(group=group, labels=labels)]
+        return dict(zip(request_ids, map_concurrently(download_task, request_ids), strict=True))
 
     def read_logs(
         self, request_id: str, *, follow: bool = False

@@ -53,6 +53,19 @@ def parse_time(text: str | None) -> datetime | None:
     return datetime.fromisoformat(text) if text else None
 
 
+def format_time(name: str, value: datetime | timedelta | None, origin: datetime) -> str | None:
+    """Return the API's form of a time. A timedelta counts from origin."""
+    if isinstance(value, timedelta):
+        value = origin + value
+    if value is not None and value.utcoffset() is None:
+        raise ValueError(f"{name} is {value}, expected a datetime with a time zone")
+    return None if value is None else value.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
+def format_duration(value: timedelta | None) -> str | None:
+    return None if value is None else f"{value.total_seconds():.6f}s"
+
+
 def list_strings(name: str, values: Sequence[str]) -> list[str]:
     """Return values as a list. A str is a Sequence[str] too, but would become a list of characters."""
     if isinstance(values, str):
@@ -98,6 +111,12 @@ class TaskSpec:
     inputs: Mapping[str, str] = field(default_factory=dict)
     """The name of an uploaded artifact for each path in the job's input directory."""
     output_paths: Sequence[str] = ()
+    group: str | None = None
+    """The pipeline that the task belongs to. Dependencies need one."""
+    depends_on: Sequence[str] = ()
+    """The request IDs of tasks of the group that must succeed first."""
+    input_tasks: Sequence[str] = ()
+    """Like depends_on, and the job finds the outputs of each in /umbra/inputs/ID/."""
     _created_at: datetime = field(default_factory=lambda: datetime.now(UTC), repr=False, compare=False)
 
     def __post_init__(self) -> None:
@@ -107,19 +126,8 @@ class TaskSpec:
             raise ValueError("env and secrets require command, and dirty_fraction requires synthetic=True")
         self.to_message()
 
-    def _format_time(self, name: str, value: datetime | timedelta | None) -> str | None:
-        if isinstance(value, timedelta):
-            value = self._created_at + value
-        if value is not None and value.utcoffset() is None:
-            raise ValueError(f"{name} is {value}, expected a datetime with a time zone")
-        return None if value is None else value.astimezone(UTC).isoformat().replace("+00:00", "Z")
-
     def to_message(self) -> Message:
         """Return the spec in the API's JSON form, in which null means unset."""
-
-        def format_duration(value: timedelta | None) -> str | None:
-            return None if value is None else f"{value.total_seconds():.6f}s"
-
         command = list_strings("command", self.command)
         driver: Message = {"exec": {"command": command, "env": dict(self.env), "secrets": dict(self.secrets)}}
         if self.synthetic:
@@ -134,8 +142,8 @@ class TaskSpec:
             "checkpointMode": self.checkpoint_mode,
             "stopSignal": self.stop_signal,
             "stopGracePeriod": format_duration(self.stop_grace_period),
-            "deadline": self._format_time("deadline", self.deadline),
-            "earliestStart": self._format_time("earliest_start", self.earliest_start),
+            "deadline": format_time("deadline", self.deadline, self._created_at),
+            "earliestStart": format_time("earliest_start", self.earliest_start, self._created_at),
             "priority": self.priority,
             "stateBytes": self.state_bytes,
             "memoryBytes": self.memory_bytes,
@@ -144,7 +152,10 @@ class TaskSpec:
             "platforms": list_strings("platforms", self.platforms),
             "cells": list_strings("cells", self.cells),
             "labels": dict(self.labels),
-            "inputs": [{"artifact": artifact, "path": path} for path, artifact in self.inputs.items()],
+            "inputs": [{"artifact": artifact, "path": path} for path, artifact in self.inputs.items()]
+            + [{"task": request_id} for request_id in list_strings("input_tasks", self.input_tasks)],
+            "group": self.group,
+            "dependsOn": list_strings("depends_on", self.depends_on),
             "image": self.image,
             "outputPaths": list_strings("output_paths", self.output_paths),
         }
@@ -213,6 +224,7 @@ class Task:
     cell: str | None
     epoch: int
     labels: Mapping[str, str]
+    group: str | None
     finished_at: datetime | None
     checkpoint_mode: CheckpointMode | None
     """None only for a program that 0.1.0 accepted without a declared mode."""
@@ -235,6 +247,7 @@ class Task:
             cell=message.get("cell"),
             epoch=int(message.get("epoch", 0)),
             labels=message.get("spec", {}).get("labels", {}),
+            group=message.get("spec", {}).get("group"),
             finished_at=parse_time(message.get("finishedAt")),
             checkpoint_mode=CheckpointMode(mode) if (mode := message.get("checkpointMode")) else None,
             last_checkpoint_at=parse_time(message.get("checkpoint", {}).get("committedAt")),

@@ -231,6 +231,8 @@ func (r *fileReader) applyField(task *Task, name string, key, value *yaml.Node) 
 		return nil
 	case name == "input":
 		return r.applyInputs(task, value)
+	case name == "array" && value.Kind == yaml.MappingNode:
+		return r.applyArrayElement(task, value)
 	}
 	readValues := r.readScalars
 	if field.Kind == Map && value.Kind == yaml.MappingNode {
@@ -293,7 +295,7 @@ func (r *fileReader) readPairs(mapping *yaml.Node) (pairs []string, err error) {
 	return pairs, err
 }
 
-// applyInputs accepts each input as in the flag, or as the API's mapping of artifact and path.
+// applyInputs accepts each input as in the flag, or as the API's mapping of artifact or task, and path.
 func (r *fileReader) applyInputs(task *Task, node *yaml.Node) error {
 	var inputs []*umbrav1.Input
 	for _, item := range listItems(node) {
@@ -301,9 +303,9 @@ func (r *fileReader) applyInputs(task *Task, node *yaml.Node) error {
 		var err error
 		if resolveAlias(item).Kind == yaml.MappingNode {
 			err = r.visitEntries(item, 0, normalizeKey, func(key, value *yaml.Node) (err error) {
-				target := map[string]*string{"artifact": &input.Artifact, "path": &input.Path}[normalizeKey(key.Value)]
+				target := map[string]*string{"artifact": &input.Artifact, "task": &input.Task, "path": &input.Path}[normalizeKey(key.Value)]
 				if target == nil {
-					return newNodeError(key, "unknown field %q: expected artifact or path", key.Value)
+					return newNodeError(key, "unknown field %q: expected artifact, task or path", key.Value)
 				}
 				*target, err = r.readScalar(value)
 				return err

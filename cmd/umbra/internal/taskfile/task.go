@@ -23,6 +23,8 @@ type Task struct {
 	now                                 time.Time
 	isDeadlineRelative, isStartRelative bool
 	isSynthetic                         bool
+	arraySize                           uint32
+	taskInputs                          []*umbrav1.Input
 	exec                                *umbrav1.ExecJob
 	synthetic                           *umbrav1.SyntheticJob
 }
@@ -49,6 +51,8 @@ func (t *Task) Finish() error {
 	if t.RequestID == "" {
 		t.RequestID = "task-" + strings.ToLower(rand.Text()[:16])
 	}
+	t.Spec.Inputs = append(t.Spec.Inputs, t.taskInputs...)
+	t.taskInputs = nil
 	switch hasCommand := len(t.exec.Command) > 0; {
 	case t.isSynthetic && (hasCommand || len(t.exec.Env)+len(t.exec.Secrets) > 0):
 		return errors.New("a synthetic task takes neither a command nor env")
