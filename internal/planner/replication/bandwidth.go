@@ -19,6 +19,8 @@ import (
 const (
 	sharedPoolPercent     = 80
 	guaranteedPoolPercent = 10
+	// Jobs that take recovery points may be charged more. They omit their last copy, and can slow down again.
+	revocablePoolPercent = 100
 	// n equal charges fill shareFactor/(shareFactor + 1) of the pool.
 	shareFactor  = 8
 	shareDamping = 4 * shareFactor
@@ -41,8 +43,8 @@ func (t *periodicTraffic) add(bytesPerSecond, dirtyBytes, sign int64) {
 }
 
 // computeShare returns the rate that one more charge may take from backplanes of the given total rate.
-func (t periodicTraffic) computeShare(backplaneRate, backplaneCount int64) int64 {
-	free := backplaneRate/100*sharedPoolPercent - t.bytesPerSecond
+func (t periodicTraffic) computeShare(backplaneRate, backplaneCount, poolPercent int64) int64 {
+	free := backplaneRate/100*poolPercent - t.bytesPerSecond
 	return shareFactor * free / (t.chargeCount + shareDamping*backplaneCount)
 }
 
@@ -100,17 +102,17 @@ func (m *Manager) countCharge(charge bandwidthCharge, sign int64) {
 
 // computeShares returns the rates that one more job on cell may take from its own
 // backplane, from another one, and from the guaranteed pool.
-func (m *Manager) computeShares(spec *ledgerpb.Spec, cell *ledger.Cell) (localRate, remoteRate, guaranteedRate int64) {
+func (m *Manager) computeShares(spec *ledgerpb.Spec, cell *ledger.Cell, poolPercent int64) (localRate, remoteRate, guaranteedRate int64) {
 	platform := m.platforms.find(cell.Record.Platform)
 	backplaneRate := platform.GetBackplaneRate()
-	localRate = platform.traffic.computeShare(backplaneRate, 1)
+	localRate = platform.traffic.computeShare(backplaneRate, 1, poolPercent)
 	remoteRate = localRate
 	if otherCount := int64(len(m.platforms) - 1); otherCount > 0 {
 		others := periodicTraffic{
 			bytesPerSecond: m.totalTraffic.bytesPerSecond - platform.traffic.bytesPerSecond,
 			chargeCount:    m.totalTraffic.chargeCount - platform.traffic.chargeCount,
 		}
-		remoteRate = others.computeShare(backplaneRate*otherCount, otherCount)
+		remoteRate = others.computeShare(backplaneRate*otherCount, otherCount, poolPercent)
 	}
 	platformPower := max(spec.Power, cell.Record.Telemetry.GetRatedPower()*int64(len(platform.Cells)))
 	return localRate, remoteRate, backplaneRate / 100 * guaranteedPoolPercent / ledger.RequiredCopies * spec.Power / platformPower
@@ -123,7 +125,7 @@ func (m *Manager) chooseCheckpointInterval(spec *ledgerpb.Spec, cell *ledger.Cel
 	if spec.StateBytes == 0 {
 		return interval
 	}
-	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell)
+	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell, sharedPoolPercent)
 	rate := min(localRate, remoteRate)
 	if ledger.GetCheckpointBytes(spec)*1000/spec.Duration > max(firstCopyFactor*rate, guaranteedRate) {
 		return max(interval, 2*spec.Duration)

@@ -104,16 +104,13 @@ func (m *Manager) chooseSavePlan(task *ledgerpb.Task, cell *ledger.Cell) savePla
 	return plan
 }
 
-// chooseLocalInterval returns Young's interval for resets, if the task requests none.
+// chooseLocalInterval returns Young's interval for resets, or the requested interval if that is shorter.
 // A capture is assumed to pause the job for as long as its dirty bytes take on the backplane.
 func (m *Manager) chooseLocalInterval(spec *ledgerpb.Spec, cell *ledger.Cell) int64 {
 	desired := lifecycle.GetDesiredInterval(spec)
-	if spec.CheckpointInterval > 0 {
-		return desired
-	}
 	captureTime := m.EstimateTransferTime(cell.Name, lifecycle.ComputeDirtyBytes(spec))
 	optimum := math.Sqrt(2 * float64(captureTime) * float64(cmp.Or(m.state.Policy().CellResetMtbf, DefaultCellResetMTBF)))
-	return max(int64(min(optimum, float64(2*spec.Duration))), desired/maxLocalSpeedup)
+	return max(int64(min(optimum, float64(cmp.Or(spec.CheckpointInterval, 2*spec.Duration)))), desired/maxLocalSpeedup)
 }
 
 func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossModel {
@@ -132,7 +129,7 @@ func (m *Manager) newLossModel(task *ledgerpb.Task, cell *ledger.Cell) *lossMode
 	if model.remainingTime <= 0 { // The job overruns.
 		model.remainingTime = float64(spec.Duration)
 	}
-	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell)
+	localRate, remoteRate, guaranteedRate := m.computeShares(spec, cell, revocablePoolPercent)
 	model.localPrice = platform.traffic.computePrice(spec, max(localRate, guaranteedRate))
 	model.remotePrice = m.totalTraffic.computePrice(spec, max(remoteRate, guaranteedRate))
 	for _, saved := range append(slices.Clip(ledger.GetPoints(task)), task.Checkpoint) {
