@@ -18,6 +18,11 @@ type StoredRecords struct {
 	EncodedTasks []string
 }
 
+// HasLargeSpec reports whether the task at index stays decoded in the state. Its encoding may then lack its spec.
+func (r StoredRecords) HasLargeSpec(index int) bool {
+	return !isCompactable(r.Tasks[index], viewBytes(r.EncodedTasks[index]))
+}
+
 // DecodeStoredTask decodes a task with few allocations. Its Spec is nil if the record omits that.
 func DecodeStoredTask(encoded string) (*ledgerpb.Task, error) {
 	task, err := new(taskParts).decodeTask(viewBytes(encoded))
@@ -37,7 +42,7 @@ func (s *State) LoadStored(records StoredRecords, runAll func(...func())) *Chang
 		return s.Load(records.Transaction)
 	}
 	parts := []func(){
-		func() { s.tasks.insertByID(records.Tasks, records.EncodedTasks) },
+		func() { s.tasks.insertByID(records) },
 		func() { s.tasks.insertByRequest(records.Tasks) },
 	}
 	for partition := range uint64(cellPartitionCount) {
@@ -66,11 +71,11 @@ func (s *State) addToCells(tasks []*ledgerpb.Task, partition uint64) {
 	}
 }
 
-func (t *taskTable) insertByID(tasks []*ledgerpb.Task, encodedTasks []string) {
-	visitWithPrefetch(&t.byID, tasks, func(task *ledgerpb.Task) uint64 { return hashindex.HashNumber(task.Id) }, func(index int, hash uint64) {
-		task, encoded := tasks[index], encodedTasks[index]
+func (t *taskTable) insertByID(records StoredRecords) {
+	visitWithPrefetch(&t.byID, records.Tasks, func(task *ledgerpb.Task) uint64 { return hashindex.HashNumber(task.Id) }, func(index int, hash uint64) {
+		task, encoded := records.Tasks[index], records.EncodedTasks[index]
 		t.byID.Insert(hash, taskEntry{decoded: task})
-		if isCompactable(task, viewBytes(encoded)) {
+		if !records.HasLargeSpec(index) {
 			t.compact(EncodedTask{task.Id, task, encoded})
 		}
 	})
