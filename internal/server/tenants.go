@@ -56,7 +56,7 @@ func (s *tenantService) GetTenant(ctx context.Context, request *umbrav1.GetTenan
 		quota.AddAmounts(held, account.Held)
 		addUsage(usage, account.Usage)
 	}
-	isUnknown := getCaller(ctx).role != roleTenant && own.GetTenant() == "" && held.LiveTasks == 0 && proto.Equal(usage, &umbrav1.Usage{Tenant: tenant})
+	isUnknown := getCaller(ctx).role != roleTenant && proto.Equal(own, &ledgerpb.Quota{Tenant: tenant}) && held.LiveTasks == 0 && proto.Equal(usage, &umbrav1.Usage{Tenant: tenant})
 	if isUnknown {
 		hasToken, err := s.hasToken(ctx, tenant)
 		if err != nil {

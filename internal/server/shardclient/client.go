@@ -113,7 +113,7 @@ func (c Client) Query(ctx context.Context, shard uint32, query *shardpb.Query) (
 // QueryEveryPage passes each page of a paged query to visit.
 func (c Client) QueryEveryPage(ctx context.Context, shard uint32, query *shardpb.Query, visit func(*shardpb.QueryResult)) error {
 	for pageToken := []byte(nil); ; {
-		page, err := c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: MaxPageSize, PageToken: pageToken})
+		page, err := c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, IncludeJobs: query.IncludeJobs, PageSize: MaxPageSize, PageToken: pageToken})
 		if err != nil {
 			return err
 		}

@@ -82,7 +82,7 @@ func (c Client) ConcatenatePages(ctx context.Context, shardCount uint32, query *
 		if slices.Contains(position.Finished, shard) {
 			continue
 		}
-		page, err := c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: remaining, PageToken: position.Tokens[shard]})
+		page, err := c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, IncludeJobs: query.IncludeJobs, PageSize: remaining, PageToken: position.Tokens[shard]})
 		if err != nil {
 			return "", err
 		}
@@ -118,7 +118,7 @@ func MergePages[T any](ctx context.Context, c Client, shardCount uint32, query *
 	pages, unread := make([]*shardpb.QueryResult, shardCount), make([][]Keyed[T], shardCount)
 	followingPages := make([]*shardpb.QueryResult, shardCount)
 	queryPage := func(shard uint32, token []byte) (*shardpb.QueryResult, error) {
-		return c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, PageSize: shardPageSize, PageToken: token})
+		return c.Query(ctx, shard, &shardpb.Query{Kind: query.Kind, IncludeJobs: query.IncludeJobs, PageSize: shardPageSize, PageToken: token})
 	}
 	readPage := func(shard uint32) (err error) {
 		pages[shard], followingPages[shard] = followingPages[shard], nil
