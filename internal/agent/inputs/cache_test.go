@@ -1,0 +1,69 @@
+package inputs
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+)
+
+func TestConcurrentJobsShareOneFillAndRepeatAFailedOne(t *testing.T) {
+	cache := NewCache(t.TempDir(), func() int64 { return 0 })
+	var fillCount, failureCount atomic.Int64
+	var jobs sync.WaitGroup
+	for range 20 {
+		jobs.Go(func() {
+			if _, err := cache.acquire(t.Context(), "key", func(*entry) error {
+				if fillCount.Add(1) == 1 {
+					return errors.New("the source has failed")
+				}
+				return nil
+			}); err != nil {
+				failureCount.Add(1)
+			}
+		})
+	}
+	jobs.Wait()
+	if fillCount.Load() != 2 || failureCount.Load() != 1 {
+		t.Errorf("fills = %d, failures = %d, expected 2 and 1", fillCount.Load(), failureCount.Load())
+	}
+}
+
+func TestOnlyUnusedEntriesYieldToReservationsTheOldestFirst(t *testing.T) {
+	const entryBytes = 1 << 20
+	cache := NewCache(t.TempDir(), func() int64 { return entryBytes * 3 / 2 })
+	directories := map[string]string{}
+	for _, key := range []string{"used", "old", "new"} {
+		e := require.Value(cache.acquire(t.Context(), key, func(e *entry) error {
+			return os.WriteFile(filepath.Join(e.directory, "file"), make([]byte, entryBytes), 0o600)
+		}))
+		directories[key] = e.directory
+		if key != "used" {
+			e.release()
+		}
+	}
+
+	require.WaitUntil(t, "the older unused entry is removed", func() bool {
+		_, err := os.Stat(directories["old"])
+		return err != nil
+	})
+	require.Value(os.Stat(directories["used"]))
+	require.Value(os.Stat(directories["new"]))
+}
+
+func TestPeerDoesNotWaitForAFillThatWaitsForAPeer(t *testing.T) {
+	cache := NewCache(t.TempDir(), func() int64 { return 0 })
+	require.Value(cache.acquire(t.Context(), "key", func(e *entry) error {
+		e.setDependsOnPeer(true)
+		if _, _, err := cache.OpenForPeer(t.Context(), "key"); err == nil {
+			t.Error("an incomplete entry was served")
+		}
+		return nil
+	}))
+	_, _, err := cache.OpenForPeer(t.Context(), "key")
+	require.NoError(t, err)
+}
