@@ -66,6 +66,7 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	page.saveScreenshot("approval")
 	page.clickText("dialog button", "Approve")
 	page.waitForText("#details .history", "version 2")
+	page.waitForText("#details .history", "Approved by ")
 	if evaluate[bool](page, "document.getElementById('injected') !== null") {
 		t.Error("a request ID was parsed as markup")
 	}
@@ -84,6 +85,8 @@ func TestDashboardOfARunningCluster(t *testing.T) {
 	page.clickText("dialog button", "Drain")
 	page.waitForText("#lists", "draining")
 
+	page.clickText("nav a", "Tasks")
+	page.submitField("#task-filter [name=filterTenant]", clustertest.TenantName)
 	page.clickText("header button", "Sign out")
 	page.submitField("#token", cluster.Config.TenantTokens["example"])
 	page.waitForText("#lists", "fill-4")
@@ -176,12 +179,14 @@ func TestDashboardOf64000Cells(t *testing.T) {
 	t.Logf("shown after %v; %v", time.Since(startTime), evaluate[any](page, `({
 		drawMilliseconds: performance.getEntriesByName("draw-map")[0].duration,
 		summaryBytes: performance.getEntriesByType("resource").find((entry) => entry.name.endsWith("fleet.json")).encodedBodySize})`))
-	page.waitForText("#lists", "first 8 of 64")
-	page.waitForText("#lists", "no sensor, copies to receive: 3")
+	page.waitForText("#lists", "Show all 64")
 	if count := evaluate[int](page, "document.querySelectorAll('*').length"); count > 500 {
 		t.Errorf("the page has %d elements, expected a number that does not grow with the fleet", count)
 	}
 	page.saveScreenshot("large-fleet")
+	page.clickText("#lists a", "Show all 64")
+	page.waitUntil("document.querySelectorAll('#lists tbody tr').length === 64")
+	page.waitForText("#lists", "no sensor, copies to receive: 3")
 }
 
 func TestViewersShareOneSummary(t *testing.T) {

@@ -105,9 +105,10 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 	summary := fleetSummary{Time: time.Now(), Rows: [][]any{}, Columns: []string{
 		"name", "platform", "state", "inEclipse", "safetyAlarm", "telemetryStale", "sensorLost", "missingCopyCount",
 		"powerLimitWatts", "reservedPowerWatts", "heatLimitWatts", "reservedHeatWatts", "jobCount", "moveCount",
+		"ratedPowerWatts", "ratedHeatWatts", "slowedJobCount", "cellRiskWattHours", "platformRiskWattHours", "safeToSwitchOff", "duplicateAgent",
 	}}
 	var cells []*umbrav1.Cell
-	for request := (&umbrav1.ListCellsRequest{PageSize: 1000}); ; {
+	for request := (&umbrav1.ListCellsRequest{PageSize: 1000, IncludeJobs: true}); ; {
 		page, err := h.listCells(ctx, request)
 		if err != nil {
 			return nil, err
@@ -124,7 +125,8 @@ func (h *fleetHandler) readSummary(ctx context.Context) ([]byte, error) {
 		summary.Rows = append(summary.Rows, []any{
 			cell.Name, cell.Platform, cell.State, cell.InEclipse, cell.SafetyAlarm, cell.TelemetryStale, cell.SensorLost, cell.MissingCopyCount,
 			math.Round(cell.PowerLimitWatts), math.Round(cell.ReservedPowerWatts), math.Round(cell.HeatLimitWatts), math.Round(cell.ReservedHeatWatts),
-			cell.JobCount, cell.MoveCount,
+			cell.JobCount, cell.MoveCount, math.Round(cell.RatedPowerWatts), math.Round(cell.RatedHeatWatts), cell.SlowedJobCount,
+			float32(cell.CellRiskWattHours), float32(cell.PlatformRiskWattHours), cell.SafeToSwitchOff, cell.DuplicateAgent != "",
 		})
 	}
 	return json.Marshal(summary)

@@ -1,7 +1,9 @@
 // Calls to the server that served the page. The token is kept for the lifetime of the tab.
 
+import { replaceEnumNames } from "./format.js";
+
 const TOKEN_KEY = "umbra-token";
-const CALL_TIMEOUT_MS = 15000;
+const CALL_TIMEOUT_MS = 15000, LOG_TAIL_BYTES = 2000;
 // A filtered list may return empty pages, so one refresh reads a bounded number of them.
 const MAX_PAGES_PER_LIST = 20;
 
@@ -16,15 +18,25 @@ export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
 
-async function fetchJSON(path, options = {}) {
+async function fetchResponse(path, options = {}) {
+  if (/[^!-~]/.test(getToken())) throw new CallError(401, "This is not a token: it has a character that no token has.");
   const response = await fetch(path, {
     ...options,
     headers: { Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json" },
     signal: AbortSignal.timeout(CALL_TIMEOUT_MS),
+  }).catch(() => {
+    throw new CallError(0, "The server does not answer.");
   });
-  if (response.ok) return response.json();
+  if (response.ok) return response;
   const isJSON = response.headers.get("Content-Type")?.includes("json");
-  throw new CallError(response.status, isJSON ? (await response.json()).message : await response.text());
+  throw new CallError(response.status, replaceEnumNames(isJSON ? (await response.json()).message : await response.text()));
+}
+
+const fetchJSON = async (path, options) => (await fetchResponse(path, options)).json();
+
+// Returns the last bytes of one of a task's logs.
+export async function getLogTail(tenant, requestId, stream) {
+  return (await fetchResponse(`/v1/logs?${new URLSearchParams({ tenant, request_id: requestId, stream, tail: LOG_TAIL_BYTES })}`)).text();
 }
 
 export function callMethod(method, request = {}) {
@@ -43,7 +55,7 @@ export async function listTasks(filter, count, pageToken = "") {
 }
 
 // The values of CellState, by number.
-const CELL_STATES = ["UNSPECIFIED", "READY", "DRAINING", "DEGRADED", "UNREACHABLE", "LOST", "QUARANTINED"];
+const CELL_STATES = ["UNSPECIFIED", "READY", "DRAINING", "DEGRADED", "UNREACHABLE", "LOST", "QUARANTINED", "CORDONED"];
 
 export async function getFleet() {
   const { time, columns, rows } = await fetchJSON("fleet.json");

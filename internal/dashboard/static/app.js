@@ -1,21 +1,29 @@
 // Sign-in, navigation and the refresh loop.
 
 import { callMethod, clearToken, getFleet, getToken, setToken } from "./api.js";
-import { createAttentionList, createTotals, loadCellDetails } from "./cells.js";
+import { loadCellDetails } from "./cell_details.js";
 import { createElement, createHeading, formatRoute, getRoute, updateChildren } from "./dom.js";
-import { formatEnum } from "./format.js";
+import { createAttentionList, createAttentionPreview, createTotals, loadSlowedJobs } from "./fleet.js";
+import { formatClock, formatEnum } from "./format.js";
 import { FleetMap } from "./map.js";
-import { createCloseLink, loadTaskDetails, loadTaskList, loadTaskPreview, TASK_STATES } from "./tasks.js";
+import { loadTaskDetails } from "./task_details.js";
+import { createCloseLink, loadTaskList, loadTaskPreview, TASK_STATES } from "./tasks.js";
 
-// A refresh follows the previous one after MIN_REFRESH_MS, or after REFRESH_FACTOR times its duration.
-const MIN_REFRESH_MS = 2000, REFRESH_FACTOR = 3;
+// A refresh follows the previous one after MIN_REFRESH_MS, or after REFRESH_FACTOR times its duration, up to MAX_REFRESH_MS.
+const MIN_REFRESH_MS = 2000, MAX_REFRESH_MS = 4000, REFRESH_FACTOR = 3;
+// The page is marked as stale once a refresh has taken this long.
+const STALE_MS = 3000;
+const FLEET_VIEWS = ["fleet", "cells"];
 const VIEWER_ROLES = ["ROLE_TENANT", "ROLE_APPROVER", "ROLE_OPERATOR"];
-const VIEW_LABELS = { fleet: "Fleet", tasks: "Tasks", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
+const VIEW_LABELS = { fleet: "Fleet", cells: "Attention", tasks: "Tasks", backlog: "Backlog", approvals: "Approvals", moves: "Moves" };
 
 const getElement = (id) => document.getElementById(id);
 const fleetMap = new FleetMap();
 let viewer;
-let refreshTimer;
+let refreshTimer, staleTimer;
+let lastRefreshTime = Date.now();
+// What the list and the panel show, and the element that had the focus before the panel opened.
+let shownList, shownDetails, panelOpener;
 // Each refresh takes the next number. One that is no longer the latest discards its results.
 let refreshNumber = 0;
 
@@ -39,6 +47,8 @@ function showSignIn(message) {
   clearToken();
   viewer = undefined;
   refreshNumber++;
+  clearTimeout(staleTimer);
+  getElement("banner").hidden = true;
   for (const id of ["totals", "lists", "details"]) updateChildren(getElement(id));
   fleetMap.update([]);
   getElement("application").hidden = true;
@@ -47,7 +57,7 @@ function showSignIn(message) {
   getElement("token").focus();
 }
 
-const listViews = () => Object.keys(VIEW_LABELS).filter((view) => view !== "fleet" || viewer.isOperator);
+const listViews = () => Object.keys(VIEW_LABELS).filter((view) => !FLEET_VIEWS.includes(view) || viewer.isOperator);
 const getView = () => listViews().find((view) => view === getRoute().view) ?? listViews()[0];
 
 function showRoute() {
@@ -58,36 +68,50 @@ function showRoute() {
   getElement("fleet").hidden = getElement("totals").hidden = view !== "fleet";
   getElement("task-filter").hidden = view !== "tasks";
   for (const field of getElement("task-filter").querySelectorAll("[name]")) field.value = getRoute()[field.name] ?? "";
+  const { task, cell, tenant, ...listRoute } = getRoute();
+  const list = JSON.stringify({ ...listRoute, view });
+  if (list !== shownList) updateChildren(getElement("lists"), createElement("p", { class: "empty" }, "Loading…"));
+  shownList = list;
   refreshPage();
+}
+
+function showStaleMark(cause) {
+  getElement("banner").hidden = false;
+  getElement("banner").textContent = `What is shown may be out of date; the last update was at ${formatClock(lastRefreshTime)}. ${cause}`;
 }
 
 async function refreshPage() {
   clearTimeout(refreshTimer);
   if (!viewer || document.hidden) return;
   const number = ++refreshNumber, startTime = performance.now();
+  clearTimeout(staleTimer);
+  staleTimer = setTimeout(showStaleMark, STALE_MS, "The server is slow to answer.");
   const showWhenLoaded = async (loading) => {
     const show = await loading;
     if (number === refreshNumber) show();
   };
   const results = await Promise.allSettled([loadView(getView(), getRoute()), loadDetails(getRoute())].map(showWhenLoaded));
   if (number !== refreshNumber) return;
+  clearTimeout(staleTimer);
   const error = results.find((result) => result.reason)?.reason;
   if (error?.httpStatus === 401) return showSignIn(error.message);
-  getElement("banner").hidden = !error;
-  getElement("banner").textContent = error ? `What is shown may be out of date: ${error.message}` : "";
-  refreshTimer = setTimeout(refreshPage, Math.max(MIN_REFRESH_MS, error ? 0 : REFRESH_FACTOR * (performance.now() - startTime)));
+  getElement("banner").hidden = true;
+  if (error) showStaleMark(error.message);
+  else lastRefreshTime = Date.now();
+  refreshTimer = setTimeout(refreshPage, Math.max(MIN_REFRESH_MS, error ? 0 : Math.min(MAX_REFRESH_MS, REFRESH_FACTOR * (performance.now() - startTime))));
 }
 
 // Each of the two loaders returns a function that shows what it has loaded.
 async function loadView(view, route) {
   if (view !== "fleet") {
-    const list = await loadTaskList(viewer, view, route);
+    const list = view === "cells" ? createAttentionList(await getFleet(), route) : await loadTaskList(viewer, view, route);
     return () => updateChildren(getElement("lists"), list);
   }
   const [fleet, ...previews] = await Promise.all([getFleet(), ...["moves", "approvals", "backlog"].map((name) => loadTaskPreview(viewer, name))]);
+  const slowedJobs = await loadSlowedJobs(fleet);
   return () => {
     updateChildren(getElement("totals"), createTotals(fleet));
-    updateChildren(getElement("lists"), createAttentionList(fleet), previews);
+    updateChildren(getElement("lists"), createAttentionPreview(fleet), slowedJobs, previews);
     fleetMap.update(fleet.platforms, route.cell);
   };
 }
@@ -102,15 +126,26 @@ async function loadDetails(route) {
     content = [createHeading(route.task ?? route.cell, createCloseLink()), createElement("p", { class: "error" }, error.message)];
   }
   return () => {
-    getElement("details").hidden = !content;
-    updateChildren(getElement("details"), content);
+    const panel = getElement("details"), details = content && JSON.stringify([route.tenant, route.task, route.cell]);
+    panel.hidden = !content;
+    updateChildren(panel, content);
+    if (details !== shownDetails) moveFocus(panel);
+    shownDetails = details;
   };
+}
+
+// Focus enters a panel that has opened, which scrolls it into view, and returns when it closes.
+function moveFocus(panel) {
+  if (panel.hidden) return panelOpener?.focus();
+  if (!panel.contains(document.activeElement)) panelOpener = document.activeElement;
+  panel.focus({ preventScroll: true });
+  panel.scrollIntoView({ block: "nearest" });
 }
 
 // Lists change under the pointer, so every action is confirmed with the name of its object.
 function confirmCall({ label, question, method, request }) {
   const dialog = getElement("confirmation");
-  getElement("question").textContent = question;
+  updateChildren(getElement("question"), question);
   getElement("confirm").textContent = label;
   getElement("confirm").hidden = false;
   dialog.returnValue = "";
@@ -119,7 +154,7 @@ function confirmCall({ label, question, method, request }) {
     try {
       await callMethod(method, request);
     } catch (error) {
-      getElement("question").textContent = `${label} failed: ${error.message}`;
+      updateChildren(getElement("question"), `${label} failed: ${error.message}`);
       getElement("confirm").hidden = true;
       dialog.returnValue = "";
       dialog.showModal();
@@ -144,7 +179,13 @@ handleSubmit("sign-in", () => {
 handleSubmit("cell-search", ({ cell }) => (location.hash = formatRoute({ cell: cell.trim(), task: "", tenant: "" })));
 handleSubmit("task-filter", (fields) => (location.hash = formatRoute({ ...fields, filterCell: "", page: "" })));
 getElement("task-filter").elements.filterState.append(...TASK_STATES.map((state) => new Option(formatEnum(state), state)));
-getElement("sign-out").addEventListener("click", () => showSignIn(""));
+getElement("sign-out").addEventListener("click", () => {
+  history.replaceState(null, "", location.pathname);
+  showSignIn("");
+});
+document.addEventListener("keydown", ({ key }) => {
+  if (key === "Escape" && !getElement("confirmation").open && !getElement("details").hidden) location.hash = formatRoute({ cell: "", task: "", tenant: "" });
+});
 document.addEventListener("click", ({ target }) => target.dataset?.call && confirmCall(JSON.parse(target.dataset.call)));
 document.addEventListener("visibilitychange", refreshPage);
 window.addEventListener("hashchange", showRoute);

@@ -5,9 +5,12 @@ const SVG_TAGS = new Set(["svg", "path", "line", "rect", "text"]);
 export function createElement(tag, attributes = {}, ...children) {
   const element = SVG_TAGS.has(tag) ? document.createElementNS("http://www.w3.org/2000/svg", tag) : document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...listPresent(children));
+  element.append(...listPresent(children).map((child) => (typeof child === "string" ? escapeDirectionMarks(child) : child)));
   return element;
 }
+
+// These characters would reverse the text around them, and so disguise an ID.
+export const escapeDirectionMarks = (text) => text.replace(/\p{Bidi_Control}/gu, (mark) => `<U+${mark.codePointAt(0).toString(16).toUpperCase().padStart(4, "0")}>`);
 
 const listPresent = (children) => children.flat(Infinity).filter((child) => child || child === 0);
 
@@ -32,7 +35,13 @@ export function formatRoute(changes) {
   return `#${new URLSearchParams(Object.entries({ ...getRoute(), ...changes }).filter(([, value]) => value))}`;
 }
 
-export const createLink = (changes, text) => createElement("a", { href: formatRoute(changes), title: text }, text);
+// IDs tend to differ at their ends, so a long one loses its middle.
+function shortenText(text) {
+  const characters = [...text];
+  return characters.length > 32 ? `${characters.slice(0, 12).join("")}…${characters.slice(-18).join("")}` : text;
+}
+
+export const createLink = (changes, text) => createElement("a", { href: formatRoute(changes), title: escapeDirectionMarks(text) }, shortenText(text));
 
 // A button that asks the question and then calls an API method. app.js handles the click.
 export function createCallButton(label, question, method, request) {
@@ -47,7 +56,7 @@ export function createFields(fields) {
 // columns maps each heading to a function from an item to its content.
 export function createTable(columns, items, emptyText) {
   if (items.length === 0) return createElement("p", { class: "empty" }, emptyText);
-  const createCell = (content) => createElement("td", typeof content === "string" && content.length > 30 ? { title: content } : {}, content);
+  const createCell = (content) => createElement("td", typeof content === "string" && content.length > 30 ? { title: escapeDirectionMarks(content) } : {}, content);
   const heading = createElement("tr", {}, Object.keys(columns).map((name) => createElement("th", { scope: "col" }, name)));
   const rows = items.map((item) => createElement("tr", {}, Object.values(columns).map((getContent) => createCell(getContent(item)))));
   return createElement("div", { class: "scroll" }, createElement("table", {}, createElement("thead", {}, heading), createElement("tbody", {}, rows)));
@@ -56,3 +65,5 @@ export function createTable(columns, items, emptyText) {
 export function createHeading(title, ...controls) {
   return createElement("div", { class: "toolbar" }, createElement("h2", {}, title), controls);
 }
+
+export const createCard = (heading, ...content) => createElement("section", { class: "card" }, heading, content);

@@ -16,6 +16,9 @@ export const formatWatts = (watts) => formatScaled(watts, 10, "W");
 export const formatWattHours = (wattHours) => formatScaled(wattHours, 10, "Wh");
 export const formatBytes = (byteCount) => formatScaled(byteCount, 1, "B");
 export const formatCount = (count) => Number(count ?? 0).toLocaleString("en");
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${Number(count) === 1 ? "" : "s"}`;
+export const formatClock = (time) => `${new Date(time).toISOString().slice(11, 19)} UTC`;
+export const formatCommand = (words = []) => words.map((word) => (/^[\w@%+=:,./-]+$/.test(word) ? word : `'${word.replaceAll("'", "'\\''")}'`)).join(" ");
 export const formatBudget = (reservedWatts, limitWatts) => `${formatWatts(reservedWatts)} of ${formatWatts(limitWatts)}`;
 
 export function formatSeconds(value) {
@@ -37,6 +40,7 @@ export const formatTime = (timestamp) => timestamp && `${timestamp.slice(0, 19).
 const getShortName = (value = "") => value.replace(/^(TASK_STATE|CELL_STATE|OUTCOME|PRIORITY|REASON_CODE|RESOURCE|CHANGE_KIND|ROLE)_/, "").toLowerCase();
 
 export const formatEnum = (value) => getShortName(value).replaceAll("_", " ");
+export const replaceEnumNames = (message = "") => message.replace(/\b(TASK_STATE|CELL_STATE|OUTCOME|PRIORITY|REASON_CODE|ROLE)_[A-Z_]+/g, formatEnum);
 export const createBadge = (value) => createElement("span", { class: `badge ${getShortName(value)}` }, formatEnum(value));
 
 export function formatShortfall({ resource, requested, available } = {}) {

@@ -1,11 +1,13 @@
 // The fleet map: a tile for each platform and a square for each cell. It is one
 // canvas, because 64,000 elements would take seconds to lay out.
 
+import { describeConditions, isShort } from "./conditions.js";
 import { createElement, formatRoute, updateChildren } from "./dom.js";
 import { formatBudget, formatCount, formatEnum } from "./format.js";
 
-const HEALTH_COLORS = { DRAINING: "#b79cff", DEGRADED: "#f2c14e", UNREACHABLE: "#ff9fb8", LOST: "#ff5252", QUARANTINED: "#ff8c42" };
+const HEALTH_COLORS = { DRAINING: "#b79cff", CORDONED: "#7d74a8", DEGRADED: "#f2c14e", UNREACHABLE: "#ff9fb8", LOST: "#ff5252", QUARANTINED: "#ff8c42" };
 const READY_COLOR = "#2f8f6d", SUNLIT_COLOR = "#e9d9a4", ECLIPSE_COLOR = "#39457a";
+const SHORT_COLOR = "#ffd866", ALARM_COLOR = "#ff2d95";
 const TARGET_HEIGHT = 430, MAX_PITCH = 40, MIN_PITCH = 3, MIN_LABELED_PITCH = 10, SHADE_COUNT = 20;
 
 function createScale(low, high) {
@@ -27,7 +29,7 @@ const MODES = {
     legend: { cool: HEAT_SCALE[0], "at the heat limit": HEAT_SCALE.at(-1) },
   },
   Sunlight: { getColor: (cell) => (cell.inEclipse ? ECLIPSE_COLOR : SUNLIT_COLOR), legend: { sunlit: SUNLIT_COLOR, "in eclipse": ECLIPSE_COLOR } },
-  Health: { getColor: () => READY_COLOR, legend: { ready: READY_COLOR } },
+  Health: { getColor: (cell) => (isShort(cell) ? SHORT_COLOR : READY_COLOR), legend: { ready: READY_COLOR } },
 };
 
 // Returns the largest squares with which the fleet fits TARGET_HEIGHT, or else the smallest.
@@ -49,6 +51,10 @@ function computeLayout(platforms, width) {
   }
 }
 
+function openCell(name) {
+  if (name) location.hash = formatRoute({ cell: name, task: "", tenant: "" });
+}
+
 export class FleetMap {
   #container = document.getElementById("map");
   #canvas = this.#container.querySelector("canvas");
@@ -56,15 +62,18 @@ export class FleetMap {
   #modeName = "Headroom";
   #platforms = [];
   #selectedName;
+  #focusedName;
   #layout;
 
   constructor() {
-    this.#canvas.addEventListener("pointermove", (event) => this.#showTooltip(event));
-    this.#canvas.addEventListener("pointerleave", () => (this.#tooltip.hidden = true));
-    this.#canvas.addEventListener("click", (event) => {
-      const cell = this.#findCell(event);
-      if (cell) location.hash = formatRoute({ cell: cell.name, task: "", tenant: "" });
+    this.#canvas.addEventListener("pointermove", (event) => this.#showTooltip(this.#findCell(event), event));
+    this.#canvas.addEventListener("keydown", (event) => this.#handleKey(event));
+    this.#canvas.addEventListener("blur", () => {
+      this.#focusedName = undefined;
+      this.#tooltip.hidden = true;
     });
+    this.#canvas.addEventListener("pointerleave", () => (this.#tooltip.hidden = true));
+    this.#canvas.addEventListener("click", (event) => openCell(this.#findCell(event)?.name));
     document.getElementById("map-modes").addEventListener("click", ({ target }) => {
       if (target.matches("button")) this.#modeName = target.textContent;
       this.#draw();
@@ -109,9 +118,15 @@ export class FleetMap {
     const size = pitch - (isLabeled ? 2 : pitch > 4 ? 1 : 0), getColor = MODES[this.#modeName].getColor;
     platform.cells.forEach((cell, index) => {
       const x = Math.round(tileX + left) + (index % cellColumns) * pitch, y = tileY + top + Math.floor(index / cellColumns) * pitch;
-      context.fillStyle = HEALTH_COLORS[cell.state] ?? getColor(cell);
+      context.fillStyle = HEALTH_COLORS[cell.state] ?? (cell.safetyAlarm ? ALARM_COLOR : getColor(cell));
       context.fillRect(x, y, size, size);
-      if (cell.name === this.#selectedName) {
+      if (isShort(cell) && !cell.safetyAlarm) {
+        // The bar covers the share of the rating that the cell lacks.
+        const availableShare = Math.min(cell.powerLimitWatts / (cell.ratedPowerWatts || 1), cell.heatLimitWatts / (cell.ratedHeatWatts || 1));
+        context.fillStyle = SHORT_COLOR;
+        context.fillRect(x, y, size, Math.max(1, Math.round(size * (1 - availableShare))));
+      }
+      if (cell.name === (this.#focusedName ?? this.#selectedName)) {
         context.strokeStyle = "#fff";
         context.lineWidth = 2;
         context.strokeRect(x, y, size, size);
@@ -122,7 +137,7 @@ export class FleetMap {
   #updateControls() {
     updateChildren(document.getElementById("map-modes"),
       Object.keys(MODES).map((name) => createElement("button", { "aria-pressed": name === this.#modeName }, name)));
-    const entries = Object.entries({ ...MODES[this.#modeName].legend, ...HEALTH_COLORS });
+    const entries = Object.entries({ ...MODES[this.#modeName].legend, "below its rating": SHORT_COLOR, "below the safety share": ALARM_COLOR, ...HEALTH_COLORS });
     updateChildren(document.getElementById("legend"), entries.map(([label, fill]) =>
       createElement("span", {}, createElement("svg", { width: 10, height: 10 }, createElement("rect", { width: 10, height: 10, rx: 2, fill })), formatEnum(label))));
   }
@@ -135,18 +150,33 @@ export class FleetMap {
     return this.#platforms[Math.floor(offsetY / tileHeight) * tileColumns + tileColumn]?.cells[row * cellColumns + column];
   }
 
-  #showTooltip(event) {
-    const cell = this.#findCell(event);
+  // Left and right step through the cells, and up and down through the platforms.
+  #handleKey(event) {
+    if (event.key === "Enter") return openCell(this.#focusedName);
+    const platformSize = this.#platforms[0]?.cells.length;
+    const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -platformSize, ArrowDown: platformSize }[event.key];
+    if (!step) return;
+    event.preventDefault();
+    const cells = this.#platforms.flatMap((platform) => platform.cells);
+    const index = cells.findIndex(({ name }) => name === (this.#focusedName ?? this.#selectedName));
+    const cell = cells[index < 0 ? 0 : Math.min(cells.length - 1, Math.max(0, index + step))];
+    this.#focusedName = cell.name;
+    this.#draw();
+    this.#showTooltip(cell, { offsetX: 0, offsetY: this.#layout.height - 16 });
+  }
+
+  #showTooltip(cell, { offsetX, offsetY }) {
     this.#tooltip.hidden = !cell;
     if (!cell) return;
     this.#tooltip.textContent = [
-      `${cell.name}, ${formatEnum(cell.state)}, ${cell.inEclipse ? "in eclipse" : "sunlit"}`,
+      `${cell.name}, ${formatEnum(cell.state)}`,
       `Power ${formatBudget(cell.reservedPowerWatts, cell.powerLimitWatts)}`,
       `Heat ${formatBudget(cell.reservedHeatWatts, cell.heatLimitWatts)}`,
       `Jobs ${formatCount(cell.jobCount)}`,
-    ].join("\n");
-    this.#tooltip.style.left = `${Math.min(event.offsetX + 14, this.#container.clientWidth - this.#tooltip.offsetWidth)}px`;
-    this.#tooltip.style.top = `${event.offsetY + 16}px`;
+      describeConditions(cell),
+    ].filter(Boolean).join("\n");
+    this.#tooltip.style.left = `${Math.min(offsetX + 14, this.#container.clientWidth - this.#tooltip.offsetWidth)}px`;
+    this.#tooltip.style.top = `${offsetY + 16}px`;
   }
 }
 

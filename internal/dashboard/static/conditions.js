@@ -1,0 +1,42 @@
+// What is wrong with a cell. The functions take a row of the fleet's summary, or the API's Cell.
+
+import { formatEnum, formatWatts } from "./format.js";
+
+// A cell is short of a resource whose limit is more than a hundredth below its rating.
+const isBelow = (limit = 0, rated = 0) => limit < 0.99 * rated;
+const lacksPower = (cell) => isBelow(cell.powerLimitWatts, cell.ratedPowerWatts);
+const lacksHeat = (cell) => isBelow(cell.heatLimitWatts, cell.ratedHeatWatts);
+export const isShort = (cell) => lacksPower(cell) || lacksHeat(cell);
+
+// From the most severe. A cell that has none needs no attention.
+const SEVERITY_TESTS = [
+  (cell) => ["lost", "unreachable", "quarantined", "degraded"].includes(formatEnum(cell.state)),
+  (cell) => cell.safetyAlarm,
+  (cell) => cell.sensorLost || cell.telemetryStale || cell.duplicateAgent,
+  (cell) => formatEnum(cell.state) !== "ready",
+  (cell) => isShort(cell) && cell.slowedJobCount > 0,
+  isShort,
+];
+
+export function listCellsBySeverity(cells) {
+  const groups = SEVERITY_TESTS.map(() => []);
+  for (const cell of cells) groups[SEVERITY_TESTS.findIndex((test) => test(cell))]?.push(cell);
+  return groups.flat();
+}
+
+export function describeLimit(limitWatts, ratedWatts) {
+  return isBelow(limitWatts, ratedWatts) ? `${formatWatts(limitWatts)}, rated ${formatWatts(ratedWatts)}` : formatWatts(limitWatts);
+}
+
+export function describeConditions(cell) {
+  return [
+    cell.safeToSwitchOff && "safe to switch off",
+    cell.safetyAlarm && "limit below the safety share",
+    !cell.safetyAlarm && isShort(cell) && `short of ${[lacksPower(cell) && "power", lacksHeat(cell) && "heat"].filter(Boolean).join(" and ")}`,
+    cell.sensorLost && "no sensor",
+    cell.telemetryStale && "stale telemetry",
+    cell.duplicateAgent && "a second agent uses its credentials",
+    cell.missingCopyCount && `copies to receive: ${cell.missingCopyCount}`,
+    cell.inEclipse && "in eclipse",
+  ].filter(Boolean).join(", ");
+}

@@ -1,0 +1,74 @@
+// The first screen: which cells are short of power or heat, which jobs that affects, and what a failure would cost.
+
+import { listTasks } from "./api.js";
+import { describeConditions, describeLimit, isShort, listCellsBySeverity } from "./conditions.js";
+import { createCard, createElement, createHeading, createLink, createTable } from "./dom.js";
+import { createBadge, formatBudget, formatClock, formatCount, formatQuantity, formatWattHours } from "./format.js";
+import { createCellLink, createStateBadge, createTaskLink, describeGrant, describeResumption, isSlowed } from "./tasks.js";
+
+const PREVIEW_CELL_COUNT = 12, PAGE_CELL_COUNT = 200;
+// The preview of slowed jobs reads the tasks of this many cells.
+const SAMPLED_CELL_COUNT = 4, PREVIEW_JOB_COUNT = 8, MAX_TASKS_PER_CELL = 512;
+
+const sumColumn = (cells, column) => cells.reduce((sum, cell) => sum + cell[column], 0);
+const findHighest = (items, getValue) => items.reduce((highest, item) => (getValue(item) > getValue(highest) ? item : highest), items[0]);
+
+function createTile(label, value, note) {
+  return createElement("div", { class: "card" }, createElement("span", { class: "muted" }, label), createElement("strong", {}, value), createElement("span", { class: "muted" }, note));
+}
+
+function createRiskTile({ cells, platforms }) {
+  const getPlatformRisk = (platform) => sumColumn(platform.cells, "platformRiskWattHours");
+  const cell = findHighest(cells, (candidate) => candidate.cellRiskWattHours), platform = findHighest(platforms, getPlatformRisk);
+  if (!cell || getPlatformRisk(platform) === 0) return createTile("Work lost with a cell", "None", "no job has unsaved work");
+  return createTile("Work lost with a cell", formatWattHours(cell.cellRiskWattHours), `at most, on ${cell.name}; ${formatWattHours(getPlatformRisk(platform))} with platform ${platform.name}`);
+}
+
+export function createTotals(fleet) {
+  const { time, cells, platforms } = fleet;
+  const createBudgetTile = (label, reservedColumn, limitColumn) => {
+    const reserved = sumColumn(cells, reservedColumn), limit = sumColumn(cells, limitColumn);
+    return createTile(label, `${Math.round((100 * reserved) / (limit || 1))}%`, formatBudget(reserved, limit));
+  };
+  return [
+    createTile("Need attention", formatCount(listCellsBySeverity(cells).length), `of ${formatQuantity(cells.length, "cell")}, as of ${formatClock(time)}`),
+    createTile("Short of power or heat", formatCount(cells.filter(isShort).length), `${formatQuantity(platforms.filter(({ inEclipse }) => inEclipse).length, "platform")} in eclipse`),
+    createTile("Throttled or suspended", formatCount(sumColumn(cells, "slowedJobCount")), `of ${formatQuantity(sumColumn(cells, "jobCount"), "job")}`),
+    createRiskTile(fleet),
+    createBudgetTile("Power reserved", "reservedPowerWatts", "powerLimitWatts"),
+    createBudgetTile("Heat reserved", "reservedHeatWatts", "heatLimitWatts"),
+  ];
+}
+
+const CELL_COLUMNS = {
+  Cell: (cell) => createCellLink(cell.name),
+  State: (cell) => createBadge(cell.state),
+  "Power limit": (cell) => describeLimit(cell.powerLimitWatts, cell.ratedPowerWatts),
+  "Heat limit": (cell) => describeLimit(cell.heatLimitWatts, cell.ratedHeatWatts),
+  Jobs: (cell) => [cell.jobCount, cell.slowedJobCount > 0 && `, ${cell.slowedJobCount} slowed`, cell.moveCount > 0 && `, ${cell.moveCount} moving`],
+  Conditions: describeConditions,
+};
+
+export function createAttentionPreview({ cells }) {
+  const affected = listCellsBySeverity(cells);
+  const link = affected.length > PREVIEW_CELL_COUNT && createLink({ view: "cells", page: "" }, `Show all ${formatCount(affected.length)}`);
+  return affected.length > 0 && createCard(createHeading("Cells that need attention", link), createTable(CELL_COLUMNS, affected.slice(0, PREVIEW_CELL_COUNT)));
+}
+
+export function createAttentionList({ cells }, route) {
+  const affected = listCellsBySeverity(cells), first = Number(route.page ?? 0), end = first + PAGE_CELL_COUNT;
+  return createCard(
+    createHeading("Cells that need attention", first > 0 && createLink({ page: "" }, "First page"), end < affected.length && createLink({ page: end }, "Next page")),
+    createTable(CELL_COLUMNS, affected.slice(first, end), "Every cell is ready, at its rated limits."));
+}
+
+export async function loadSlowedJobs({ cells }) {
+  const sampled = cells.filter((cell) => cell.slowedJobCount > 0).sort((a, b) => b.slowedJobCount - a.slowedJobCount).slice(0, SAMPLED_CELL_COUNT);
+  const pages = await Promise.all(sampled.map((cell) => listTasks({ cell: cell.name, states: ["TASK_STATE_RUNNING", "TASK_STATE_SUSPENDED"] }, MAX_TASKS_PER_CELL)));
+  const tasks = pages.flatMap((page) => page.tasks).filter(isSlowed).slice(0, PREVIEW_JOB_COUNT);
+  const note = createElement("span", { class: "muted" }, `${tasks.length} of ${formatCount(sumColumn(cells, "slowedJobCount"))}; a cell lists all of its own`);
+  return tasks.length > 0 && createCard(createHeading("Throttled and suspended jobs", note), createTable({
+    Task: createTaskLink, Tenant: (task) => task.tenant, Cell: (task) => createCellLink(task.cell), State: createStateBadge, Granted: describeGrant,
+    Resumes: describeResumption, Reason: (task) => task.decision?.reason?.message,
+  }, tasks));
+}

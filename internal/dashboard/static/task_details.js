@@ -1,0 +1,113 @@
+// One task: what it waits for now, its logs and its decision history.
+
+import { callMethod, getLogTail } from "./api.js";
+import { createStepChart } from "./chart.js";
+import { createElement, createFields, createHeading } from "./dom.js";
+import {
+  createBadge, formatBytes, formatCommand, formatCount, formatDistance, formatEnum, formatQuantity, formatSeconds, formatShortfall, formatTime,
+  formatWattHours, formatWatts,
+} from "./format.js";
+import {
+  createApprovalButtons, createCellLink, createCloseLink, createStateBadge, describeGrant, describeRequest, describeResumption, describeWindow,
+  isStarted, LIVE_STATES, needsApproval,
+} from "./tasks.js";
+
+function describeCheckpoint({ checkpoint, startedAt }, holders) {
+  if (!checkpoint?.committedAt) return startedAt && "none yet";
+  return formatDistance(checkpoint.committedAt) + (holders ? `, ${formatBytes(checkpoint.sizeBytes)} verified on ${holders.join(", ")}` : "");
+}
+
+function describeUsage({ energyWattHours, transferredBytes, moveCount = 0, cpuTime, peakMemoryBytes }) {
+  return [
+    formatWattHours(energyWattHours), cpuTime && `${formatSeconds(cpuTime)} of CPU time`, peakMemoryBytes && `${formatBytes(peakMemoryBytes)} peak memory`,
+    `${formatBytes(transferredBytes)} transferred`, formatQuantity(moveCount, "move"),
+  ].filter(Boolean).join(", ");
+}
+
+// A job that a signal ends has 128 plus the signal's number as its exit code.
+const SIGNAL_NAMES = ["HUP", "INT", "QUIT", "ILL", "TRAP", "ABRT", "BUS", "FPE", "KILL", "USR1", "SEGV", "USR2", "PIPE", "ALRM", "TERM"];
+const describeSignal = (exitCode) => SIGNAL_NAMES[exitCode - 129] && `SIG${SIGNAL_NAMES[exitCode - 129]}`;
+
+function describeRisk({ lossWithCell, lossWithPlatform }) {
+  return lossWithPlatform && `${formatSeconds(lossWithCell)} with its cell, ${formatSeconds(lossWithPlatform)} with its platform`;
+}
+
+function describeVerdict({ verdict }) {
+  return verdict && `${verdict.approved ? "Approved" : "Denied"} by ${verdict.approver}, ${formatDistance(verdict.decidedAt)}`;
+}
+
+function describeSuggestion({ powerWatts, deadline } = {}) {
+  return [powerWatts && `a draw of ${formatWatts(powerWatts)}`, deadline && `a deadline of ${formatTime(deadline)}`].filter(Boolean).join(", or ");
+}
+
+function createDecisionItem(decision) {
+  const notes = [
+    formatShortfall(decision.reason),
+    ...(decision.changes ?? []).map((change) => formatEnum(change.kind)),
+    decision.cell && `on ${decision.cell}`,
+    describeSuggestion(decision.suggestion) && `would fit with ${describeSuggestion(decision.suggestion)}`,
+  ];
+  return createElement("li", {},
+    createBadge(decision.outcome), createElement("span", { class: "muted" }, ` version ${decision.version}, ${formatDistance(decision.decidedAt)}`),
+    createElement("div", {}, decision.reason?.message),
+    createElement("div", { class: "muted" }, notes.filter(Boolean).join("; ")));
+}
+
+function listProfileSteps(segments) {
+  const steps = segments.flatMap((segment, index) => [
+    { start: segment.start, reserved: segment.powerWatts ?? 0 },
+    ...(segments[index + 1]?.start === segment.end ? [] : [{ start: segment.end, reserved: 0 }]),
+  ]);
+  return [{ start: segments[0].start, reserved: 0 }, ...steps];
+}
+
+function createHistory(task, decisions) {
+  const items = decisions.map(createDecisionItem);
+  if (task.verdict) items.splice(decisions.findLastIndex(({ outcome }) => outcome === "OUTCOME_NEEDS_APPROVAL") + 1, 0, createElement("li", {}, describeVerdict(task)));
+  return createElement("ol", { class: "history" }, items.reverse());
+}
+
+// An approver may not read logs, and a cell may be out of reach. Neither hides the rest of the task.
+async function loadLogs(viewer, task) {
+  if (!task.spec?.exec || !task.startedAt || !(viewer.isOperator || viewer.tenant)) return [];
+  return Promise.all(Object.entries({ stdout: "End of the output", stderr: "End of the error output" }).map(async ([stream, title]) => {
+    const text = await getLogTail(task.tenant, task.requestId, stream).catch((error) => `Not available: ${error.message}`);
+    return text && [createElement("h3", {}, title), createElement("pre", {}, text)];
+  }));
+}
+
+export async function loadTaskDetails(viewer, tenant, requestId) {
+  const [{ task, outlook, holders }, { decisions = [] }] =
+    await Promise.all(["ExplainTask", "ListDecisions"].map((method) => callMethod(`TaskService/${method}`, { tenant, requestId })));
+  const { spec = {} } = task;
+  const isWaiting = LIVE_STATES.includes(task.state) && outlook?.outcome === "OUTCOME_DEFERRED";
+  return [
+    createHeading([task.requestId, " ", createStateBadge(task)], !viewer.tenant && needsApproval(task) && createApprovalButtons(task), createCloseLink()),
+    createFields({
+      Tenant: task.tenant,
+      Request: `${describeRequest(task)}, ${formatEnum(spec.priority ?? "standard")} priority`,
+      Granted: isStarted(task) && describeGrant(task),
+      Resumes: describeResumption(task),
+      "Waits for": isWaiting && (formatShortfall(outlook.reason) || outlook.reason?.message),
+      "Would fit": isWaiting && describeSuggestion(outlook.suggestion),
+      Command: formatCommand(spec.exec?.command),
+      Labels: Object.entries(spec.labels ?? {}).map((pair) => pair.join("=")).join(", "),
+      Deadline: formatTime(spec.deadline),
+      Start: task.state === "TASK_STATE_PENDING" ? describeWindow(outlook ?? task.decision) : formatTime(task.startedAt),
+      Finish: formatTime(task.finishedAt ?? outlook?.window?.end),
+      Cell: viewer.isOperator ? createCellLink(task.cell) : task.cell,
+      "Moving to": task.move?.targetCell,
+      Checkpoint: describeCheckpoint(task, holders),
+      "Would lose": describeRisk(task),
+      Usage: task.startedAt && describeUsage(task),
+      Attempts: task.failedAttempts && `${formatCount(task.failedAttempts)} of ${formatCount(spec.maxAttempts)} failed`,
+      Failure: task.failure,
+      Signal: describeSignal(task.exitCode),
+      "Exit code": !task.failure?.includes("exit_code") && task.exitCode?.toString(),
+    }),
+    await loadLogs(viewer, task),
+    task.reservation && [createElement("h3", {}, "Reserved power"), createStepChart("power", listProfileSteps(task.reservation))],
+    createElement("h3", {}, "Decisions, newest first"),
+    createHistory(task, decisions),
+  ];
+}
