@@ -55,6 +55,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | The latency of one request | [request-latency](request-latency.md) | `server` | Current |
 | Client failover | [client-failover](client-failover.md) | `client` | Current |
 | What a client verifies | [client-verification](client-verification.md) | `client` | Current |
+| Maintenance windows, retired cells and work at risk | [maintenance](maintenance.md) | `planner` | Current |
 | The dashboard at 64,000 cells | [dashboard-scale](dashboard-scale.md) | `dashboard` | Current |
 
 ## Cells, jobs and checkpoints
@@ -68,6 +69,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | What a job resumes from | [checkpoint-modes](checkpoint-modes.md) | `driver/exec` | Current |
 | The first defaults for jobs | [job-defaults](job-defaults.md) | `driver/exec` | Superseded by [checkpoint-modes](checkpoint-modes.md) |
 | Packs for each object, and what verification costs | [chunk-store](chunk-store.md) | `checkpoint` | Current |
+| Caching inputs on cells | [input-cache](input-cache.md) | `agent/inputs` | Current |
 | Odd trees, read errors and power loss | [checkpoint-trees](checkpoint-trees.md) | `checkpoint` | Current |
 | The receiver asks for chunks | [transfer-protocol](transfer-protocol.md) | `checkpoint` | Current |
 | Bounding the heat of transfers | [transfer-heat](transfer-heat.md) | `agent` | Current |

@@ -1,0 +1,32 @@
+# Caching inputs on cells
+
+**Problem.** Every job read its inputs through a server, and kept nothing. 200 jobs that shared 445 MB moved 89 GB, and even a cell
+that held a replica fetched it again. The bytes were not charged.
+
+## Where a cell gets an input
+
+| Option | Verdict |
+| --- | --- |
+| Add the cell to the artifact's replicas in the ledger | Rejected on paper. The artifact may be in another shard than the cell, and each fetch would cost commits and an fsync for data that is only a cache. |
+| Hash each input to one cell of the platform, which fetches it for the others | Rejected on paper. A single job would wait for two transfers, and heat a cell that has no part in it. |
+| The shard's leader remembers which cells of a platform asked first, and sends later ones to them | Built. All cells of a platform ask the same server. A failover forgets the list, which costs one more transfer a platform. |
+
+A cell that is still fetching makes its peers wait, unless it is itself waiting for a peer. That rule, and not a timeout, excludes a
+cycle of waits after a failover.
+
+A holder must know that the reader may have the data. We first designed a ticket that a server signs, and then a call from the holder
+back to a server, which is quadratic for a task with 10,000 inputs. Neither is needed: the digest of the result tree is a secret that only a
+server hands out, so it serves as the capability. A cache's key hashes it with the tenant, so tenants share nothing.
+
+## Storage
+
+A running job's inputs are covered by its reservation. An unused entry stays only in storage that the schedule has not reserved, and is
+checked every second. Jobs get hard links, so the sandbox needs one mount however many inputs there are. The cache does not survive a
+restart of the agent, which spares it a stored format and every fsync.
+
+The unpacked size of an image or a directory is bounded, but not reserved, since the ledger does not know it.
+
+## Placement
+
+The planner remembers where tasks with a large artifact have started in the last 10 to 20 minutes, tries those cells first, and plans no
+staging time there. This needs no report from the agents. A wrong guess makes the job late, which extends its reservation.
