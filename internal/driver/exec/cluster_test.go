@@ -46,6 +46,8 @@ func TestJobsOnCluster(t *testing.T) {
 		{"job that was moved before its first call starts again", testMoveBeforeFirstCall},
 		{"job that was moved before its only call makes it", testMoveBeforeOnlyCall},
 		{"undeclared job gives the result of an undisturbed run", testUndeclaredModeAfterMove},
+		{"undeclared job keeps its memory through a drain, a crash and a lost disk", testProcessModeByDefault},
+		{"job says why it has no image, and falls back", testProcessModeFallback},
 		{"automatic job keeps its state and its staged outputs", testAutomaticModeAfterMove},
 		{"signalled job saves before its move", testStopSignal},
 		{"busy job is held to its reservation", testCoreLimit},
@@ -76,7 +78,8 @@ func (t jobTest) requireCode(err error, expected codes.Code) {
 func newScriptSpec(script string) *umbrav1.TaskSpec {
 	return &umbrav1.TaskSpec{
 		PowerWatts: 100, Duration: durationpb.New(2 * time.Minute), Deadline: timestamppb.New(time.Now().Add(time.Hour)),
-		Driver: &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}}},
+		Driver:         &umbrav1.TaskSpec_Exec{Exec: &umbrav1.ExecJob{Command: []string{"sh", "-ec", script}}},
+		CheckpointMode: umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT,
 	}
 }
 

@@ -3,13 +3,16 @@ package runner
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
+	osexec "os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -33,9 +37,14 @@ const (
 	programStepCount   = 16
 	programStepSeconds = 0.5
 	pythonPath         = "/usr/bin/python3"
+	// compiledProgram is a Go package, and an input of its tasks.
+	compiledProgram = "workers"
 )
 
-var resumePattern = regexp.MustCompile(`first step [1-9]`)
+// restoreReporter runs a command, and then says whether its shell is in another instance than the one that started it.
+const restoreReporter = `"$@" && if [ "$(umbra job epoch)" != "$UMBRA_EPOCH" ]; then echo restored; fi`
+
+var resumePattern = regexp.MustCompile(`first step [1-9]|restored`)
 
 // program is a file of testdata/programs, with the way in which it is checkpointed.
 type program struct {
@@ -75,14 +84,45 @@ func listPrograms() (programs []program) {
 			programs = append(programs, program{source.name + "-" + mode.name, source.fileName, env, mode.keepsState})
 		}
 	}
+	// These save nothing by themselves, and SQLite is nearly always within a transaction.
+	for _, fileName := range []string{"pipeline.sh", "threads.py", compiledProgram, "xz.sh", "sqlite.py"} {
+		programs = append(programs, program{strings.Split(fileName, ".")[0] + "-process", fileName, map[string]string{
+			"STEP_COUNT": fmt.Sprint(programStepCount), "STEP_SECONDS": fmt.Sprint(programStepSeconds), "JOURNAL_MODE": "DELETE",
+			"CHECKPOINT_COMMAND": "true", "OPENBLAS_NUM_THREADS": "2", "UMBRA_CHECKPOINTS": "process",
+		}, true})
+	}
+	if findEngineError() != nil {
+		return slices.DeleteFunc(programs, program.needsEngine)
+	}
 	return programs
 }
 
-func (p program) buildJob(t *testing.T) *umbrav1.ExecJob {
-	source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
+func (p program) needsEngine() bool { return p.env["UMBRA_CHECKPOINTS"] == "process" }
+
+var findEngineError = sync.OnceValue(func() error {
+	_, _, err := gvisor.Find()
+	return errors.Join(err, osexec.Command(pythonPath, "-c", "import numpy").Run())
+})
+
+func uploadCompiledProgram(ctx context.Context, t *testing.T, operator *client.Client) {
+	path := filepath.Join(t.TempDir(), compiledProgram)
+	require.NoError(t, osexec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "./testdata/programs/"+compiledProgram).Run())
+	content := require.Value(os.ReadFile(path))
+	_, err := operator.UploadArtifact(ctx, programTenant, compiledProgram, bytes.NewReader(content), int64(len(content)), nil)
 	require.NoError(t, err)
-	interpreter := map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)]
-	return &umbrav1.ExecJob{Command: []string{interpreter, "-c", string(source)}, Env: p.env}
+}
+
+func (p program) buildJob(t *testing.T) *umbrav1.ExecJob {
+	command := []string{"/umbra/inputs/" + compiledProgram}
+	if p.fileName != compiledProgram {
+		source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
+		require.NoError(t, err)
+		command = []string{map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)], "-c", string(source)}
+	}
+	if p.needsEngine() {
+		command = append([]string{"/bin/sh", "-c", restoreReporter, "sh"}, command...)
+	}
+	return &umbrav1.ExecJob{Command: command, Env: p.env}
 }
 
 // programStart starts every program on a cell.
@@ -132,7 +172,11 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 				spec.Driver = &umbrav1.TaskSpec_Exec{Exec: jobs[key.RequestID]}
 				spec.OutputPaths, spec.MemoryBytes, spec.MaxDuration = []string{programOutput}, 128<<20, durationpb.New(10*time.Minute)
 			}
+			if strings.HasPrefix(key.RequestID, compiledProgram) {
+				spec.Inputs = []*umbrav1.Input{{Artifact: compiledProgram}}
+			}
 		},
+		OnStart: func(ctx context.Context, operator *client.Client) { uploadCompiledProgram(ctx, t, operator) },
 		OnRecord: func(record history.Record) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -183,6 +227,7 @@ func (r programRun) compareWithUndisturbedRun(t *testing.T) {
 	if _, err := os.Stat(pythonPath); err != nil {
 		t.Skip(err)
 	}
+	t.Run("process mode is included", func(t *testing.T) { sandboxtest.SkipIfUnavailable(t, findEngineError()) })
 	acquireSlot(t, getFaultRunSlots())
 	var undisturbed, disturbed map[string][]*programResult
 	isComplete := t.Run("undisturbed", func(t *testing.T) {

@@ -50,6 +50,8 @@ type Options struct {
 	OnRecord func(history.Record)
 	// EditSpec, if set, may change the spec of each submission, such as into that of a real program.
 	EditSpec func(scenario.TaskKey, *umbrav1.TaskSpec)
+	// OnStart, if set, is called once the cluster runs, before the time of the run begins.
+	OnStart func(ctx context.Context, operator *client.Client)
 	// OnEnd, if set, is called after the final reads, while the cluster still runs.
 	OnEnd func(ctx context.Context, operator *client.Client)
 }
@@ -199,6 +201,9 @@ func (r *run) play(ctx context.Context) error {
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if r.OnStart != nil {
+		r.OnStart(ctx, r.Operator)
+	}
 	err := r.startRecording(ctx, &group)
 	if err != nil {
 		return err

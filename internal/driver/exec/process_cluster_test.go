@@ -1,0 +1,84 @@
+package exec_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
+	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
+)
+
+func (t jobTest) requireEngine() {
+	_, _, err := gvisor.Find()
+	sandboxtest.SkipIfUnavailable(t, err)
+}
+
+func (t jobTest) getTask(requestID string) *umbrav1.Task {
+	return require.Value(t.cluster.Tenant.Tasks.GetTask(t.Context(), &umbrav1.GetTaskRequest{RequestId: requestID})).Task
+}
+
+func testProcessModeByDefault(t jobTest) {
+	t.requireEngine()
+	spec := newScriptSpec(`exec 3> out; seen=$UMBRA_EPOCH
+		for count in 1 2 3; do
+			echo $count >&3; echo $count | umbra job commit-output --name part-$count -; echo "at $count"
+			while test $(umbra job epoch) = $seen; do sleep 0.2; done; seen=$(umbra job epoch)
+		done`)
+	spec.CheckpointMode, spec.OutputPaths = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, []string{"out"}
+	t.submit("memory", spec)
+
+	drained := t.waitForLog("memory", "at 1")
+	t.runCommand("cell", "drain", drained)
+	agent := t.cluster.FindProcess(t.waitForLog("memory", "at 2"))
+	t.runCommand("cell", "restore", drained)
+	agent.Kill()
+	require.NoError(t, agent.Start(t.Context()))
+	agent = t.cluster.FindProcess(t.waitForLog("memory", "at 3"))
+	agent.Kill()
+	require.NoError(t, os.RemoveAll(agent.DataDirectory))
+	require.NoError(t, agent.Start(t.Context()))
+
+	task, directory := t.waitForState("memory", umbrav1.TaskState_TASK_STATE_SUCCEEDED), t.downloadOutputs("memory")
+	t.requireFile(filepath.Join(directory, "out"), []byte("1\n2\n3\n"))
+	for count := 1; count <= 3; count++ {
+		t.requireFile(filepath.Join(directory, fmt.Sprint("part-", count)), fmt.Appendln(nil, count))
+	}
+	if task.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS || task.CheckpointFailure != "" || task.MoveCount != 1 {
+		t.Errorf("task = %v, expected process mode, no failure and one move", task)
+	}
+	t.submit("memory", task.Spec)
+	if text := t.runCommand("cell", "get", drained); !strings.Contains(text, "runsc version") {
+		t.Errorf("the cell does not show its engine:\n%s", text)
+	}
+}
+
+func testProcessModeFallback(t jobTest) {
+	t.requireEngine()
+	spec := newScriptSpec(`echo kept > state; umbra job checkpoint; echo lost > state
+		if test $(umbra job epoch) != $UMBRA_EPOCH; then exit 3; fi
+		exec 3> scratch; rm scratch; sleep 600`)
+	spec.CheckpointMode, spec.CheckpointInterval = umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS, durationpb.New(2*time.Second)
+	t.submit("unsavable", spec)
+	require.WaitUntil(t, "the task names the file", func() bool { return strings.Contains(t.getTask("unsavable").CheckpointFailure, "scratch") })
+	cell := t.getTask("unsavable").Cell
+
+	t.runCommand("cell", "drain", cell)
+
+	task, directory := t.waitForState("unsavable", umbrav1.TaskState_TASK_STATE_FAILED), t.TempDir()
+	t.runCommand("cell", "restore", cell)
+	if task.GetExitCode() != 3 {
+		t.Errorf("task = %v, expected the job to continue from its call", task)
+	}
+	t.runCommand("task", "outputs", "unsavable", "--tenant", task.Tenant, "--state", "--output", directory)
+	t.requireFile(filepath.Join(directory, "state"), []byte("kept\n"))
+	if entries := require.Value(os.ReadDir(directory)); len(entries) != 1 {
+		t.Errorf("the state has %v, expected only the job's file", entries)
+	}
+}
