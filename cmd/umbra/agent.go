@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"time"
 
@@ -20,12 +21,12 @@ import (
 )
 
 type agentFlags struct {
-	config                              agent.Config
-	credentialsDirectory, faultSocket   string
-	listenAddress, metricsListenAddress string
-	execConfig                          exec.Config
-	isExecDisabled                      bool
-	logLevel                            slog.Level
+	config                                agent.Config
+	credentialsDirectory, faultSocket     string
+	listenAddress, metricsListenAddress   string
+	execConfig                            exec.Config
+	isExecDisabled, isProcessModeDisabled bool
+	logLevel                              slog.Level
 }
 
 func newAgentCommand() *cobra.Command {
@@ -50,6 +51,7 @@ func newAgentCommand() *cobra.Command {
 	flags.StringVar(&options.metricsListenAddress, "metrics-listen", "", "`address` that serves /metrics over plain HTTP (default: none)")
 	flags.BoolVar(&options.execConfig.AllowNetwork, "allow-network", false, "give exec jobs the host's network")
 	flags.BoolVar(&options.isExecDisabled, "disable-exec", false, "run only synthetic jobs")
+	flags.BoolVar(&options.isProcessModeDisabled, "disable-process-mode", false, "run no job in process mode, even if runsc is on the PATH")
 	addLogLevelFlag(command, &options.logLevel)
 	flags.IntVar(&config.CellsPerSession, "cells-per-session", 0, "open a connection for every `count` cells, to load the servers as smaller processes would")
 	flags.BoolFunc("session-per-cell", "the same as --cells-per-session 1", func(value string) error {
@@ -107,12 +109,16 @@ func runAgent(command *cobra.Command, options agentFlags) (err error) {
 		go server.Serve(listener) //nolint:errcheck // It returns only when it is closed.
 	}
 	options.execConfig.PrivateDirectories = []string{options.credentialsDirectory, config.DataDirectory}
+	if !options.isProcessModeDisabled {
+		options.execConfig.EngineDirectory = filepath.Join(config.DataDirectory, "engine")
+	}
 	if options.isExecDisabled {
 		config.ExecUnavailable = "the agent runs with --disable-exec"
 	} else if execDriver, err := exec.New(options.execConfig); err != nil {
 		config.ExecUnavailable = err.Error()
 	} else {
 		config.ExecDriver = execDriver
+		config.Engine, config.EngineUnavailable = execDriver.DescribeEngine()
 		if err := sandbox.CheckCgroups(); err != nil {
 			config.Logger.Info("memory limits are only polled", "reason", err)
 		}

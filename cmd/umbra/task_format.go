@@ -173,6 +173,8 @@ func describeCheckpointMode(task *umbrav1.Task) string {
 		return ""
 	case task.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT:
 		return "explicit; it resumes from its own calls, or from its start"
+	case task.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_PROCESS:
+		return "process; it resumes with its memory, descriptors and files"
 	case task.CheckpointMode == umbrav1.CheckpointMode_CHECKPOINT_MODE_AUTOMATIC:
 		return "automatic; it resumes from its files at any instant"
 	}
@@ -219,6 +221,7 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 		rows.addField("Request", describeRequest(spec))
 		rows.addField("Command", formatShellCommand(spec.GetExec().GetCommand()))
 		rows.addField("Checkpoint mode", describeCheckpointMode(task))
+		rows.addField("Checkpoint failure", task.CheckpointFailure)
 		rows.addField("Stop signal", describeStopSignal(spec))
 		rows.addField("Labels", formatLabels(spec.Labels))
 		rows.addField("Deadline", formatTimeFrom(spec.Deadline, now))

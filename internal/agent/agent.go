@@ -54,6 +54,9 @@ type Config struct {
 	// ExecDriver runs exec jobs. If it is nil, ExecUnavailable says why.
 	ExecDriver      driver.Driver
 	ExecUnavailable string
+	// Engine runs jobs in process mode. If it is nil although ExecDriver is not, EngineUnavailable says why.
+	Engine            *ledgerpb.Engine
+	EngineUnavailable string
 	// CellsPerSession, if positive, bounds the cells of one connection, which only costs more. It is
 	// for loading the servers as one agent process a cell or a platform would; see journal/agent-connections.md.
 	CellsPerSession int
@@ -123,7 +126,7 @@ func Run(ctx context.Context, config Config) error {
 	if a.metrics, err = newMetrics(a); err != nil {
 		return err
 	}
-	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable)
+	a.Logger.Info("serving", "cell_count", len(a.cells), "transfer_address", a.TransferAddress, "exec_unavailable", a.ExecUnavailable, "process_unavailable", a.EngineUnavailable)
 	a.goroutines.Go(a.runTimers)
 	a.goroutines.Go(a.sensor.run)
 	a.goroutines.Go(a.lease.run)
@@ -146,6 +149,7 @@ func (a *agent) describeProcess(diskID uint64) (*ledgerpb.Agent, error) {
 	record := &ledgerpb.Agent{
 		Address: a.TransferAddress, DiskId: diskID, BootId: rand.Uint64(), SupportsRecoveryPoints: true, ProtocolVersion: ledger.AgentProtocol,
 		StorageBytes: a.StorageBytes, MemoryBytes: a.MemoryBytes, ExecUnavailable: core.SanitizeMessage(a.ExecUnavailable),
+		Engine: a.Engine, EngineUnavailable: core.SanitizeMessage(a.EngineUnavailable),
 	}
 	storageBytes, memoryBytes, err := measureCapacity(a.DataDirectory)
 	if record.StorageBytes == 0 {

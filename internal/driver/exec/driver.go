@@ -54,11 +54,11 @@ func New(config Config) (*Driver, error) {
 }
 
 // DescribeEngine returns the engine of process mode, or why this host has none.
-func (d *Driver) DescribeEngine() (*ledgerpb.Engine, error) {
+func (d *Driver) DescribeEngine() (_ *ledgerpb.Engine, unavailable string) {
 	if d.engine == nil {
-		return nil, d.engineErr
+		return nil, d.engineErr.Error()
 	}
-	return d.engine.Engine, nil
+	return d.engine.Engine, ""
 }
 
 // Start implements [driver.Driver].

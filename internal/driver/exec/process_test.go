@@ -28,7 +28,7 @@ var engineDirectory string
 var getEngineDriver = sync.OnceValues(func() (*Driver, error) {
 	d, err := New(Config{EngineDirectory: engineDirectory})
 	if err == nil {
-		_, err = d.DescribeEngine()
+		err = d.engineErr
 	}
 	return d, err
 })

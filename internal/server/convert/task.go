@@ -1,6 +1,7 @@
 package convert
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 
@@ -67,7 +68,8 @@ func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 		Reservation:        block.convertSegments(task.Reservation),
 		Checkpoint:         toAPICheckpoint(task.Checkpoint),
 		CheckpointInterval: toDuration(ledger.GetCheckpointPeriod(task)),
-		CheckpointMode:     ledger.GetCheckpointMode(task.Spec),
+		CheckpointMode:     ledger.GetPresentMode(task),
+		CheckpointFailure:  cmp.Or(task.Checkpoint.GetContent().GetImage().GetFailure(), task.EngineFault.GetReason()),
 		NeededBy:           ToTimestamp(task.NeededBy),
 		RequeueCount:       task.RequeueCount,
 		MoveCount:          task.MoveCount,
