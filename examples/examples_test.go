@@ -33,7 +33,7 @@ type testCluster struct {
 func startCluster(t *testing.T) testCluster {
 	_, sandboxErr := execdriver.New(execdriver.Config{})
 	sandboxtest.SkipIfUnavailable(t, sandboxErr)
-	return testCluster{clustertest.Start(t, devcluster.NewShape(2, 3)), t}
+	return testCluster{clustertest.StartWithEngine(t, devcluster.NewShape(2, 3)), t}
 }
 
 func (c testCluster) runTenantCommand(arguments ...string) string {

@@ -30,7 +30,7 @@ import (
 func TestJobsOnCluster(t *testing.T) {
 	_, sandboxErr := exec.New(exec.Config{})
 	sandboxtest.SkipIfUnavailable(t, sandboxErr)
-	cluster := clustertest.Start(t, devcluster.NewShape(2, 3))
+	cluster := clustertest.StartWithEngine(t, devcluster.NewShape(2, 3))
 	for _, test := range []struct {
 		name string
 		run  func(jobTest)

@@ -157,11 +157,12 @@ func listMemoryFiles(kernelID int) (paths []string) {
 	return paths
 }
 
-// measureMemory returns the job's pages, its page tables, and what its kernel objects take beyond engineMarginBytes.
-func (e *engine) measureMemory() int64 {
+// measureMemory returns the job's pages, its page tables, and what its kernel objects take beyond
+// engineMarginBytes. totalBytes includes process 1, and chargedBytes allows guestMarginBytes for it.
+func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 	paths := e.memoryFiles.Load()
 	if paths == nil {
-		return 0
+		return 0, 0
 	}
 	var pageBytes, tableBytes int64
 	for _, path := range *paths {
@@ -173,7 +174,8 @@ func (e *engine) measureMemory() int64 {
 		tableBytes += sumFields(getProcDirectory(id)+"/status", "VmPTE") << 10
 	}
 	kernelBytes := sumFields(getProcDirectory(gvisor.ReadProcessID())+"/status", "RssAnon", "VmSwap") << 10
-	return max(0, pageBytes-guestMarginBytes) + max(0, kernelBytes+tableBytes-engineMarginBytes)
+	totalBytes = pageBytes + max(0, kernelBytes+tableBytes-engineMarginBytes)
+	return totalBytes, totalBytes - guestMarginBytes
 }
 
 // measureOverhead returns the CPU time of the engine's kernel.

@@ -77,8 +77,9 @@ func waitForStorageCheck(maxDelay time.Duration, freeBytes int64, measureFreeByt
 func (s *supervisor) checkMemory() *Exit {
 	var usedBytes int64
 	if s.engine != nil {
-		usedBytes = s.engine.measureMemory()
-		s.memory.recordPeak(usedBytes)
+		var totalBytes int64
+		totalBytes, usedBytes = s.engine.measureMemory()
+		s.memory.recordPeak(totalBytes)
 	} else {
 		usedBytes = s.memory.measure()
 	}

@@ -42,7 +42,7 @@ func Run(ctx context.Context, options Options) (*report.Report, error) {
 	group.Go(func() { view.drawUntilDone(drawCtx) })
 	result, err := runner.Run(ctx, runner.Options{
 		ScenarioPath: scenarioPath, OutputDirectory: options.Directory, Shape: devcluster.NewShape(1, 1), Binary: options.Binary,
-		OnNote: view.addNote, OnRecord: view.addRecord,
+		AgentFlags: devcluster.WithoutEngine, OnNote: view.addNote, OnRecord: view.addRecord,
 	})
 	stopDrawing()
 	group.Wait()

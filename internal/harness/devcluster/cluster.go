@@ -32,6 +32,9 @@ const (
 	pollInterval = 50 * time.Millisecond
 )
 
+// WithoutEngine is the AgentFlags of a cluster that runs no program in process mode. It saves each agent a second of CPU time at its start.
+var WithoutEngine = []string{"--disable-process-mode"}
+
 // Options configures Start.
 type Options struct {
 	// Directory holds the cluster. If it already has one, that cluster resumes and Shape is not used.
@@ -45,8 +48,8 @@ type Options struct {
 	FleetDirectory string
 	// Tenants get a token in the client configuration, besides "korin-survey" and "example".
 	Tenants []string
-	// ServerFlags are added to the command line of each server.
-	ServerFlags []string
+	// ServerFlags and AgentFlags are added to the command line of each server and each agent.
+	ServerFlags, AgentFlags []string
 	// DiskBytes, if not 0, puts each data directory on a tmpfs of that size until Stop, which
 	// discards its content. It needs the right to mount, as a new user and mount namespace gives.
 	DiskBytes int64

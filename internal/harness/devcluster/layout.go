@@ -213,7 +213,8 @@ func (l *layout) addProcesses(config *client.Config, options Options) error {
 	}
 	simulatorAddress := l.getAddress(l.Shape.ServerCount)
 	for _, cells := range l.Shape.groupCells() {
-		addProcess(client.Process{Name: cells[0], Role: RoleAgent, Cells: cells}, "--hardware", simulatorAddress, "--listen", loopbackHost+":0")
+		flags := append([]string{"--hardware", simulatorAddress, "--listen", loopbackHost + ":0"}, options.AgentFlags...)
+		addProcess(client.Process{Name: cells[0], Role: RoleAgent, Cells: cells}, flags...)
 	}
 	config.SimulatorEndpoint = "https://" + simulatorAddress
 	addProcess(client.Process{Name: simulatorName, Role: RoleSimulator, Endpoint: config.SimulatorEndpoint},

@@ -113,6 +113,9 @@ func runScenario(t *testing.T, options Options, events []scenario.Event) (*repor
 	directory := filepath.Join(cmp.Or(*outputFlag, t.TempDir()), t.Name())
 	options.ScenarioPath, options.OutputDirectory = filepath.Join(directory, "scenario.jsonl"), directory
 	options.Binary = clustertest.BuildBinary(t)
+	if options.EditSpec == nil { // All jobs are synthetic.
+		options.AgentFlags = devcluster.WithoutEngine
+	}
 	options.OnNote = func(at time.Duration, text string) { t.Logf("%6.2f s  %s", at.Seconds(), text) }
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		t.Fatal(err)

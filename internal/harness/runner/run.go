@@ -34,6 +34,8 @@ type Options struct {
 	Shape devcluster.Shape
 	// Binary is the umbra executable. The default is the running one.
 	Binary string
+	// AgentFlags is passed to devcluster.Options.
+	AgentFlags []string
 	// ConfigPath, if set, names a running cluster to use instead.
 	ConfigPath string
 	// ExternalFaultsPath, if set, names a file of faults that something else injects. It is read after the end.
@@ -186,7 +188,7 @@ func (r *run) openCluster(ctx context.Context) (stop func(), err error) {
 	r.printNote("starting %d servers and %d cells", shape.ServerCount, shape.Fleet.CountCells())
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
 		Directory: directory, Shape: shape, Binary: r.Binary, LogDirectory: filepath.Join(r.OutputDirectory, "logs"),
-		Tenants: r.outline.Tenants, FleetDirectory: fleetDirectory, DiskBytes: r.DiskBytes, OnExit: r.faults.handleExit,
+		Tenants: r.outline.Tenants, FleetDirectory: fleetDirectory, DiskBytes: r.DiskBytes, AgentFlags: r.AgentFlags, OnExit: r.faults.handleExit,
 	})
 	if err != nil {
 		stop()

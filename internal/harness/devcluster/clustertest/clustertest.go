@@ -70,9 +70,20 @@ type Cluster struct {
 // process exits without Kill or Stop, and a failed test prints the logs.
 func Start(t testing.TB, shape devcluster.Shape, serverFlags ...string) *Cluster {
 	t.Helper()
+	return startCluster(t, shape, serverFlags, devcluster.WithoutEngine)
+}
+
+// StartWithEngine is Start with agents that offer process mode if the host does.
+func StartWithEngine(t testing.TB, shape devcluster.Shape) *Cluster {
+	t.Helper()
+	return startCluster(t, shape, nil, nil)
+}
+
+func startCluster(t testing.TB, shape devcluster.Shape, serverFlags, agentFlags []string) *Cluster {
+	t.Helper()
 	directory := t.TempDir()
 	started, err := devcluster.Start(t.Context(), devcluster.Options{
-		Directory: directory, Shape: shape, Binary: BuildBinary(t), ServerFlags: serverFlags,
+		Directory: directory, Shape: shape, Binary: BuildBinary(t), ServerFlags: serverFlags, AgentFlags: agentFlags,
 		OnExit: func(_ *devcluster.Process, err error) { t.Error(err) },
 	})
 	if err != nil {
