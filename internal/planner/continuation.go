@@ -138,13 +138,13 @@ func (p *Planner) planTransfer(now int64, task *ledgerpb.Task) (transferTime, mo
 	queued, deferredAt := p.migrations.MeasurePipeline(now, task.Cell), task.Decision.DecidedAt
 	wireTime := p.replicas.EstimateTransferTime(task.Cell, byteCount)
 	moveAt = deferredAt + min(moveDelayFactor*wireTime, (lifecycle.ComputeLatestStart(task)-deferredAt)/moveDelayDivisor)
-	if queued.IsFull() {
+	if queued.IsFullFor(task) {
 		moveAt = max(moveAt, now+max(minRetryDelay, wireTime/2))
 	}
 	transferTime = handoffTime + p.replicas.EstimateTransferTime(task.Cell, queued.ByteCount+byteCount)
 	if ledger.IsOverrunning(task) && !lifecycle.HasLostReservation(task) {
 		moveAt = max(moveAt, max(deferredAt, lifecycle.GetReservationEnd(task))+overrunMoveDelay)
-	} else if lifecycle.GetGracePeriod(now, task) > 0 && !queued.IsFull() {
+	} else if lifecycle.GetGracePeriod(now, task) > 0 && !queued.IsFullFor(task) {
 		// Once it is suspended, the job can no longer save its state.
 		return transferTime, now
 	}

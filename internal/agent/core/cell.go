@@ -66,9 +66,8 @@ type Cell struct {
 	jobs jobTable
 	// visitedJobs lists the jobs that the current Advance has looked at.
 	visitedJobs []*job
-	// moveCount counts the moves from this cell. queuedMoveCount of them are not
-	// admitted to the link, and pinnedMoveCount stay on the platform.
-	moveCount, queuedMoveCount, pinnedMoveCount int
+	// moveCount counts the moves from this cell, and twiceCrossingCount those that cross its backplane twice.
+	moveCount, twiceCrossingCount int
 
 	budget    budget
 	sensor    sensorStatus
@@ -210,7 +209,6 @@ func (c *Cell) Advance(now int64) {
 			c.advanceJob(c.jobs.all[index])
 		}
 	}
-	c.admitMoves()
 	c.enforceLimits()
 	for _, j := range c.visitedJobs {
 		j.isVisited = false

@@ -60,6 +60,7 @@ func (j *job) scheduleCheckpoint(now, interval, jitterDivisor int64) {
 
 func (c *Cell) advanceCommit(j *job) {
 	c.observeAcknowledgement(j)
+	c.advanceMove(j)
 	if j.phase == phaseRunning {
 		c.chooseCommit(j)
 	}
@@ -110,7 +111,7 @@ func (c *Cell) observeAcknowledgement(j *job) {
 func (c *Cell) chooseCommit(j *job) {
 	isRequested := j.lastRequestID > j.answeredRequestID
 	switch {
-	case j.move != nil && (j.move.isAdmitted() || j.hasFinalRequest()):
+	case j.move != nil && (j.move.hasBegun() || j.hasFinalRequest()):
 	case isRequested && j.commit == nil:
 		c.beginCheckpoint(j, PurposeRequested)
 	case isRequested && j.commit.purpose == PurposePeriodic && c.IsPlatformEvacuating():
@@ -220,6 +221,7 @@ func (c *Cell) startReplication(j *job) {
 	}
 	pending.replicas, pending.probeAt = record.Replicas, c.now+pending.getProbeInterval()
 	j.wakeBy(pending.probeAt)
+	c.limitHandoff(j)
 	c.startJobOperation(j, &Operation{Kind: OperationReplicate, Content: pending.content, Purpose: pending.purpose, Cells: chain})
 }
 

@@ -14,11 +14,11 @@ func (j *job) hasFinalRequest() bool {
 	return j.grace != nil && j.lastRequestID > max(j.grace.requestID, j.answeredRequestID)
 }
 
-// followGracePeriod signals a job whose move is queued, and holds the move until
+// followGracePeriod signals a job whose move is pending, and holds the move until
 // the job has responded. A job without power cannot respond, so nothing waits for it.
 func (c *Cell) followGracePeriod(j *job) {
 	m, spec := j.move, j.task.Spec
-	if m == nil || m.isAdmitted() || spec.StopSignal == "" {
+	if m == nil || m.hasBegun() || spec.StopSignal == "" {
 		return
 	}
 	deadline := int64(Never)
@@ -30,7 +30,7 @@ func (c *Cell) followGracePeriod(j *job) {
 		j.grace = &gracePeriod{endsAt: c.now + spec.StopGracePeriod, requestID: j.lastRequestID}
 		c.effects.SendStopSignal(j.id)
 	}
-	m.state = moveQueued
+	m.state = movePending
 	if j.grace != nil && hasPower && !j.hasFinalRequest() && !c.isDue(j, min(j.grace.endsAt, deadline)) {
 		m.state = moveInGrace
 		// Power is granted after the jobs have advanced, so its loss does not wake the job.

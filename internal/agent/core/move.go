@@ -1,9 +1,6 @@
 package core
 
 import (
-	"cmp"
-	"slices"
-
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
@@ -11,41 +8,28 @@ import (
 
 const (
 	// maxPrecopyRounds bounds the copies made while the job runs.
-	maxPrecopyRounds = 3
-	// handoffBudget is the link time that the last delta should take at most.
-	handoffBudget = 200
+	maxPrecopyRounds = 5
+	// A round that took up to handoffBudget, from its capture to its receipts, predicts a short pause.
+	handoffBudget = 300
 	// A state that takes smallStateLinkTime on the link is also hashed and restored within handoffBudget.
 	smallStateLinkTime = 40
-	// Up to maxAdmittedMoves transfer at once. The send limiter serves them in order,
-	// so the later ones only use the link while an earlier one's receiver cannot.
-	// A small move waits longer for disks than for the link, so more are admitted
-	// while their data takes less than admittedLinkTime.
-	maxAdmittedMoves = 16
-	admittedLinkTime = 600
-	// Captures that share the disk equally all end late, and the link idles until then.
-	maxConcurrentCaptures = 4
-	// A pre-copy ages while it waits. So beyond minAdmittedMoves, a job must
-	// rewrite at most 1/staleShareDivisor of its state before its turn.
-	minAdmittedMoves  = 3
-	staleShareDivisor = 32
-	// A job that is paused without a pre-copy would wait behind the others that are.
-	// So beyond minPausedMoves of them, their data must fit in pausedLinkTime.
-	minPausedMoves = 2
-	pausedLinkTime = 500
+	// A job resumes, up to maxResumptions times, if its last delta is not verified within handoffTimeout.
+	handoffTimeout = 500
+	maxResumptions = 2
 	// A large pre-copy is sent and restored in parts, while the later ones are captured.
-	minPartBytes = 128 << 20
+	minPartBytes = 32 << 20
 	maxPartCount = 16
 	// maxDisconnectedPause outlasts a failover.
 	maxDisconnectedPause = 3_000
 )
 
-// moveState is the progress of a move on its source. It only increases, except between the first two states.
+// moveState is the progress of a move on its source.
 type moveState uint8
 
 const (
-	// moveQueued: the move waits for the link.
-	moveQueued moveState = iota
-	// moveInGrace: the move is out of the queue while the job responds to its stop signal.
+	// movePending: the move has not begun, for example because its chain is fetching an earlier version.
+	movePending moveState = iota
+	// moveInGrace: the job responds to its stop signal.
 	moveInGrace
 	// movePrecopying: the state is copied while the job runs.
 	movePrecopying
@@ -57,20 +41,27 @@ const (
 
 // move is the source's side of one move attempt.
 //
-// A move waits in a queue, ordered by attempt, until the link has capacity for it.
-// It then copies the state while the job runs, pauses the job, and commits the
+// The planner queues the moves, and the disk and the link serve those that it has begun in
+// order of attempt. A move copies the state while the job runs, pauses the job, and commits the
 // last delta. The job stays paused until the record changes: a transfer of the
 // epoch removes the instance, and an abort removes only the move.
 type move struct {
-	attempt    uint64
-	state      moveState
-	roundCount int
-	// unsentBytes estimates what the next round must send.
-	unsentBytes int64
+	attempt uint64
+	state   moveState
+	// crossesTwice is set if the chain crosses this platform's backplane twice.
+	crossesTwice                bool
+	roundCount, resumptionCount int
+	roundStartedAt              int64
+	// unsentBytes estimates what the present round must send, and lastSentBytes is what the previous one sent.
+	unsentBytes, lastSentBytes int64
+	// mayResume is set if the handoff is expected to be short, so that a long one is better repeated.
+	mayResume bool
+	// resumeAt is when that is decided, or 0 before the handoff's replication.
+	resumeAt int64
 }
 
-// isAdmitted reports whether the move has left the queue for the link.
-func (m *move) isAdmitted() bool { return m.state >= movePrecopying }
+// hasBegun reports whether the move has replaced the job's other commits.
+func (m *move) hasBegun() bool { return m.state >= movePrecopying }
 
 func (j *job) isPausedForMove() bool { return j.move != nil && j.move.state >= movePaused }
 
@@ -91,13 +82,13 @@ func (c *Cell) followMove(j *job) {
 		if j.isPausedForMove() {
 			c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
 		}
-		if j.move.isAdmitted() {
+		if j.move.hasBegun() {
 			c.dropCommit(j)
 		}
 		c.dropMove(j)
 	}
 	if j.move == nil && attempt != 0 && j.phase == phaseRunning {
-		j.move = &move{attempt: attempt}
+		j.move = &move{attempt: attempt, crossesTwice: len(j.task.Spec.Platforms) == 1 && len(j.task.Move.Chain) > 1}
 		c.countMove(j, 1)
 	}
 }
@@ -111,129 +102,80 @@ func (c *Cell) dropMove(j *job) {
 
 func (c *Cell) countMove(j *job, delta int) {
 	c.moveCount += delta
-	if !j.move.isAdmitted() {
-		c.queuedMoveCount += delta
-	}
-	if len(j.origin.Spec.Platforms) == 1 {
-		c.pinnedMoveCount += delta
+	if j.move.crossesTwice {
+		c.twiceCrossingCount += delta
 	}
 }
 
 // computeSendRate keeps the queue in the send limiter, which knows the order of
 // the transfers, and out of the backplane, where a handoff would wait behind
-// pre-copies. The chain of a pinned job crosses this backplane twice.
+// pre-copies.
 func (c *Cell) computeSendRate() int64 {
-	if c.moveCount > 0 && c.moveCount == c.pinnedMoveCount {
+	if c.moveCount > 0 && c.moveCount == c.twiceCrossingCount {
 		return c.budget.reading.LinkRate / 2
 	}
 	return c.budget.reading.LinkRate
 }
 
-// admitMoves starts queued moves while the link has capacity.
-func (c *Cell) admitMoves() {
-	if c.queuedMoveCount == 0 || !c.isSynchronized {
-		return
-	}
-	var queued []*job
-	var link linkUsage
-	for _, j := range c.jobs.all {
-		switch m := j.move; {
-		case m == nil || m.state == moveInGrace:
-		case !m.isAdmitted():
-			queued = append(queued, j)
-		case j.operation != nil && j.retry.failureCount == 0:
-			link.addMove(j)
-		}
-	}
-	slices.SortStableFunc(queued, func(a, b *job) int { return cmp.Compare(a.move.attempt, b.move.attempt) })
-	for _, j := range queued {
-		m := j.move
-		if !ledger.NeedsObject(j.task.Spec) {
-			c.admitMove(j, false)
-		} else if !c.isLinkFull(link) && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain) {
-			m.unsentBytes = c.estimateUnsentBytes(j)
-			if isPrecopy := c.needsPrecopy(j); c.hasLinkCapacity(link, j, isPrecopy) {
-				// A job that reached its max_duration while paused exits here, and then has no move.
-				c.admitMove(j, isPrecopy)
-				if j.move != nil {
-					link.addMove(j)
-				}
-			}
-		}
+// advanceMove begins the job's move, or ends a pause that has become too long.
+func (c *Cell) advanceMove(j *job) {
+	switch m := j.move; {
+	case m == nil:
+	case m.state == movePending && c.isSynchronized && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
+		c.dropCommit(j)
+		m.unsentBytes = c.estimateUnsentBytes(j)
+		stateBytes := j.task.Spec.StateBytes
+		isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*m.unsentBytes <= stateBytes
+		m.mayResume = isSmallAndReplicated
+		c.beginRound(j, ledger.NeedsObject(j.task.Spec) && !isSmallAndReplicated && c.isConverging(j))
+	case m.state == movePaused && m.resumeAt != 0 && j.operation != nil && c.isDue(j, m.resumeAt):
+		// The receiver has stalled or lacks heat. The transfer continues as a pre-copy, which is never reported.
+		m.state, j.commit.purpose = movePrecopying, PurposePrecopy
+		m.resumptionCount++
+		c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_RESUMED, ForMove: true})
 	}
 }
 
-// needsPrecopy reports whether a pre-copy would shorten the pause much. It would not
-// for a job that rewrites its state about as fast as the link carries it, nor for a
-// small state of which the chain has most.
-func (c *Cell) needsPrecopy(j *job) bool {
-	unsentBytes, stateBytes := j.move.unsentBytes, ledger.GetCheckpointBytes(j.task.Spec)
-	isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*unsentBytes <= stateBytes
-	return !isSmallAndReplicated && 2*c.estimateRewrite(j, unsentBytes) <= unsentBytes
-}
-
-// linkUsage sums the moves that are capturing or sending.
-type linkUsage struct {
-	moveCount, pausedCount, captureCount int
-	unsentBytes, pausedBytes             int64
-}
-
-func (u *linkUsage) addMove(j *job) {
-	m := j.move
-	if operation := j.operation; operation != nil && operation.Kind == OperationCapture && operation.PartCount <= 1 && (!j.isPausedForMove() || m.roundCount == 0) {
-		u.captureCount++
-	}
-	u.moveCount++
-	u.unsentBytes += m.unsentBytes
-	if j.isPausedForMove() {
-		u.pausedCount++
-		u.pausedBytes += m.unsentBytes
+// limitHandoff sets the time at which the job resumes, if the replication that it begins now is that of a handoff.
+func (c *Cell) limitHandoff(j *job) {
+	if m := j.move; j.commit.purpose == PurposeHandoff && m.mayResume && m.resumptionCount < maxResumptions && j.grace == nil {
+		m.resumeAt = c.now + handoffTimeout
+		j.wakeBy(m.resumeAt)
 	}
 }
 
-func (c *Cell) isLinkFull(link linkUsage) bool {
-	return link.captureCount >= maxConcurrentCaptures || link.moveCount >= maxAdmittedMoves && link.unsentBytes >= c.countLinkBytes(admittedLinkTime)
+// isConverging reports whether the job, by its declaration, rewrites at most half of the unsent bytes while the link carries them.
+func (c *Cell) isConverging(j *job) bool {
+	unsentBytes := j.move.unsentBytes
+	linkTime := unsentBytes * 1000 / max(1, c.budget.reading.LinkRate)
+	return 2*estimateDirtyBytes(j, j.granted.power*linkTime) <= unsentBytes
 }
 
-// hasLinkCapacity reports whether the job would lose little by waiting on the link rather than in the queue.
-func (c *Cell) hasLinkCapacity(link linkUsage, j *job, isPrecopy bool) bool {
-	if isPrecopy {
-		return link.moveCount < minAdmittedMoves || c.estimateRewrite(j, link.unsentBytes) <= ledger.GetCheckpointBytes(j.task.Spec)/staleShareDivisor
-	}
-	return link.pausedCount < minPausedMoves || link.pausedBytes < c.countLinkBytes(pausedLinkTime)
-}
-
-// estimateRewrite returns how much of its state the job rewrites while the link carries byteCount.
-func (c *Cell) estimateRewrite(j *job, byteCount int64) int64 {
-	return estimateDirtyBytes(j, j.granted.power*(byteCount*1000/max(1, c.budget.reading.LinkRate)))
-}
-
-func (c *Cell) admitMove(j *job, isPrecopy bool) {
-	c.visitJob(j)
-	c.dropCommit(j)
-	c.queuedMoveCount--
-	j.move.state = movePrecopying
-	c.beginRound(j, isPrecopy)
-	c.advanceJob(j)
-}
-
-// completePrecopy begins another round while that is likely to shorten the pause much.
+// completePrecopy begins another round while the last was long and the rounds shrink. It goes by
+// measurements, since neither a program's writes nor a receiver's rate are known in advance.
 func (c *Cell) completePrecopy(j *job) {
-	c.visitJob(j)
 	m, previous := j.move, j.commit
+	c.visitJob(j)
 	m.unsentBytes = estimateDirtyBytes(j, j.workDone-previous.workDone)
-	c.beginRound(j, m.roundCount < maxPrecopyRounds && m.unsentBytes > c.countLinkBytes(handoffBudget) && 2*m.unsentBytes <= previous.bytesSent)
+	isShort := c.now-m.roundStartedAt <= handoffBudget
+	isShrinking := m.roundCount == 1 && c.isConverging(j) || m.roundCount > 1 && 2*previous.bytesSent <= m.lastSentBytes
+	m.lastSentBytes = previous.bytesSent
+	m.mayResume = isShort || previous.bytesSent <= c.countLinkBytes(handoffBudget)
+	c.beginRound(j, !isShort && isShrinking && m.roundCount < maxPrecopyRounds)
 	j.commit.priorBytes = previous.priorBytes + previous.bytesSent
 }
 
 func (c *Cell) beginRound(j *job, isPrecopy bool) {
+	m := j.move
 	j.retry = backoff{}
+	m.roundStartedAt, m.resumeAt = c.now, 0
 	if isPrecopy {
-		j.move.roundCount++
+		m.state = movePrecopying
+		m.roundCount++
 		j.commit = &commit{purpose: PurposePrecopy}
 		return
 	}
-	j.move.state = movePaused
+	m.state = movePaused
 	j.commit = &commit{purpose: PurposeHandoff}
 	c.recordEvent(j, &umbrav1.JobEvent{Kind: umbrav1.JobEventKind_JOB_EVENT_KIND_PAUSED, ForMove: true})
 }
@@ -243,7 +185,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 	record := c.findObject(j.id).getRecord()
 	for _, name := range j.task.Move.Chain {
 		if !ledger.HasData(record.GetContent()) || !ledger.FindReplica(record, name).GetVerified() {
-			return ledger.GetCheckpointBytes(j.task.Spec)
+			return j.task.Spec.StateBytes
 		}
 	}
 	c.visitJob(j)
@@ -252,7 +194,7 @@ func (c *Cell) estimateUnsentBytes(j *job) int64 {
 
 // estimateDirtyBytes returns how much of its state the job rewrites while it does work.
 func estimateDirtyBytes(j *job, work int64) int64 {
-	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(ledger.GetCheckpointBytes(j.task.Spec)))
+	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(j.task.Spec.StateBytes))
 }
 
 // countLinkBytes returns what the link carries in duration.

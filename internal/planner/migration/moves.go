@@ -22,6 +22,8 @@ const (
 // moveRetryDelay is the milliseconds between two attempts at a move that could not begin.
 const moveRetryDelay = 4 * commit.ScanInterval
 
+const reservedLinkDivisor = 8
+
 // maxMovesPerTick bounds the moves that one tick checks.
 const maxMovesPerTick = 128
 
@@ -123,8 +125,8 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 	return len(task.Move.Chain) > 0
 }
 
-// chooseTransferHeat returns the heat to reserve for reception on the target: an
-// equal share of the link among the moves of a pipeline, or as much as is free.
+// chooseTransferHeat returns the heat to reserve for reception on the target:
+// that of one part in reservedLinkDivisor of the link, or as much as is free.
 func (m *Manager) chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell, displaced []*ledgerpb.Task) int64 {
 	budget := target.Timeline.Clone()
 	for _, revision := range displaced {
@@ -133,7 +135,7 @@ func (m *Manager) chooseTransferHeat(task *ledgerpb.Task, target *ledger.Cell, d
 	}
 	ledger.AddReservations(&budget, task, target.Record.Name, 1)
 	freeHeat := budget.MinimumFree(task.Move.StartedAt, task.Move.ExpiresAt).Heat
-	return max(0, min(freeHeat, target.Record.Telemetry.GetTransferHeat()/minConcurrentMoves))
+	return max(0, min(freeHeat, target.Record.Telemetry.GetTransferHeat()/reservedLinkDivisor))
 }
 
 // TransferOwnership ends the source's epoch in the transaction that acknowledges
