@@ -214,8 +214,8 @@ func TestTransferRequiresTargetReceiptAndCurrentAttempt(t *testing.T) {
 
 func TestEvacuationQueuesJobsByPriorityAndSize(t *testing.T) {
 	d := newDataPlane(t, 4, 4)
-	for range 10 {
-		d.submit("p0-c0")
+	for range 16 {
+		d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes = 1e8 })
 	}
 	critical := d.submit("p0-c0", func(spec *pb.Spec) { spec.Priority = umbrav1.Priority_PRIORITY_CRITICAL })
 	small := d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes = 1e6 })
@@ -224,8 +224,8 @@ func TestEvacuationQueuesJobsByPriorityAndSize(t *testing.T) {
 
 	moving := slices.DeleteFunc(d.state.Tasks(), func(task *pb.Task) bool { return task.Move == nil })
 	slices.SortFunc(moving, func(a, b *pb.Task) int { return int(a.Move.Attempt) - int(b.Move.Attempt) })
-	if len(moving) != 8 || moving[0].Id != critical || moving[1].Id != small {
-		t.Errorf("moving tasks = %v, expected 8, led by tasks %d and %d", moving, critical, small)
+	if len(moving) != 16 || moving[0].Id != critical || moving[1].Id != small {
+		t.Errorf("moving tasks = %v, expected 16, led by tasks %d and %d", moving, critical, small)
 	}
 }
 

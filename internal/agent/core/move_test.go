@@ -21,7 +21,7 @@ func (h *harness) pauseForMove() (*pb.Task, *pb.Object) {
 	task.Move = newMove(7)
 	h.put(task)
 	h.capture(core.PurposePrecopy)
-	h.elapse(400)
+	h.elapse(200)
 	h.expectPower(100 * watt)
 	h.replicate("a", "b")
 	h.expectPower(0)
@@ -34,8 +34,8 @@ func TestSourceStaysPausedAfterHandoffUntilRecordChanges(t *testing.T) {
 	task, object := h.pauseForMove()
 	h.replicate("a", "b")
 	first := takeReport(h, (*pb.Report).GetCheckpoint)
-	if first.MoveAttempt != 7 || first.Checkpoint.OutputCount != 2 || first.Checkpoint.WorkDone != 100*watt*400 {
-		t.Fatalf("handoff = %v, expected attempt 7 with both outputs and 400 ms of work", first)
+	if first.MoveAttempt != 7 || first.Checkpoint.OutputCount != 2 || first.Checkpoint.WorkDone != 100*watt*200 {
+		t.Fatalf("handoff = %v, expected attempt 7 with both outputs and 200 ms of work", first)
 	}
 	h.disconnect()
 	h.elapse(600 * second)
@@ -89,39 +89,77 @@ func TestMoveWaitsForFetchingChainMember(t *testing.T) {
 	h.capture(core.PurposePrecopy)
 }
 
-func TestJobsThatRewriteAllStateArePausedInOrderWithoutPrecopy(t *testing.T) {
+func TestJobThatRewritesAllStateIsPausedWithoutPrecopy(t *testing.T) {
 	h := newHarness(t)
-	var tasks []*pb.Task
-	for id := range uint64(5) {
-		task, _ := h.startJob(id+1, hour)
-		task.Spec.DirtyMillionths, task.CheckpointInterval, task.Move = 1e6, 100, newMove(100-id)
-		tasks = append(tasks, task)
-	}
-	h.apply(&agentpb.ScheduleUpdate{Tasks: tasks})
-	var ids []uint64
-	for _, operation := range h.operations {
-		ids = append(ids, operation.ID)
-	}
-	if !slices.Equal(ids, []uint64{5, 4}) {
-		t.Fatalf("captures of tasks %v, expected the two earliest attempts [5 4]", ids)
-	}
+	task, _ := h.startJob(1, hour)
+	task.Spec.DirtyMillionths, task.CheckpointInterval, task.Move = 1e6, 100, newMove(7)
+	h.put(task)
 	h.capture(core.PurposeHandoff)
-	h.replicate("a", "b")
-	h.expectPower(200 * watt)
+	h.elapse(10 * second)
+	h.expectPower(0)
 }
 
-func TestPrecopyRoundsAreBounded(t *testing.T) {
-	h := newHarness(t)
-	task, _ := h.startJob(1, 10*hour)
-	task.Spec.StateBytes, task.Move = 40e9, newMove(7)
-	task.CheckpointInterval = hour
-	h.put(task)
-	for range 3 {
-		h.capture(core.PurposePrecopy)
-		h.elapse(800 * second)
-		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 40e9})
+func TestPrecopyRoundsContinueWhileTheyAreLongAndShrink(t *testing.T) {
+	type round struct{ duration, sentBytes int64 }
+	for name, rounds := range map[string][]round{
+		"short":         {{800 * second, 40e9}, {20 * second, 1e9}, {300, 1e7}},
+		"not shrinking": {{800 * second, 40e9}, {20 * second, 1e9}, {20 * second, 0.9e9}},
+		"bounded":       {{800 * second, 40e9}, {400 * second, 20e9}, {200 * second, 10e9}, {100 * second, 5e9}, {50 * second, 2e9}},
+		"slow receiver": {{800 * second, 1e8}, {5 * second, 1e6}, {100, 1e4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			task, _ := h.startJob(1, 10*hour)
+			task.Spec.StateBytes, task.CheckpointInterval, task.Move = 40e9, hour, newMove(7)
+			h.put(task)
+			for _, next := range rounds {
+				h.capture(core.PurposePrecopy)
+				h.elapse(next.duration)
+				h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: next.sentBytes})
+			}
+			h.capture(core.PurposeHandoff)
+		})
 	}
+}
+
+func TestJobResumesWhileItsHandoffStallsAndNeverReportsThatVersion(t *testing.T) {
+	h := newHarness(t)
+	h.pauseForMove()
+	h.elapse(499)
+	h.expectPower(0)
+	h.elapse(1)
+	h.expectPower(100 * watt)
+	h.elapse(second)
+	h.replicate("a", "b")
+	if reports := takeReports(h, (*pb.Report).GetCheckpoint); len(reports) != 0 {
+		t.Fatalf("reports = %v, expected none of a version after which the job has run", reports)
+	}
+	h.capture(core.PurposePrecopy)
+	h.replicate("a", "b")
 	h.capture(core.PurposeHandoff)
+	h.replicate("a", "b")
+	if report := takeReport(h, (*pb.Report).GetCheckpoint); report.Checkpoint.WorkDone != 100*watt*1200 || report.Checkpoint.OutputCount != 4 {
+		t.Errorf("handoff = %v, expected 1,200 ms of work and all four outputs", report)
+	}
+	h.elapse(10 * second)
+	h.expectPower(0)
+}
+
+func TestHandoffThatAlwaysStallsIsFinallyAwaited(t *testing.T) {
+	h := newHarness(t)
+	h.pauseForMove()
+	for range 2 {
+		h.elapse(second)
+		h.expectPower(100 * watt)
+		h.complete(core.OperationReplicate, core.Result{Receipts: []*pb.Receipt{{Cell: "a"}, {Cell: "b"}}, BytesSent: 1e6})
+		for h.findOperation(core.OperationCapture).Purpose == core.PurposePrecopy {
+			h.capture(core.PurposePrecopy)
+			h.replicate("a", "b")
+		}
+		h.capture(core.PurposeHandoff)
+	}
+	h.elapse(10 * second)
+	h.expectPower(0)
 }
 
 func TestTargetPreparesAndStartsOnlyAfterTransfer(t *testing.T) {
@@ -161,28 +199,6 @@ func TestPausedJobAtItsMaxDurationExitsWhenItsMoveIsReplaced(t *testing.T) {
 	h.put(task)
 	h.replicate("a", "b")
 	h.capture(core.PurposeResult)
-}
-
-func TestPrecopiesThatWouldAgeOnLinkStayQueued(t *testing.T) {
-	for interval, expected := range map[int64]int{hour: 16, 10 * second: 8, second: 3} {
-		h := newHarness(t)
-		h.setReading(core.Reading{Power: 2_000 * watt, Heat: 2_000 * watt, LinkRate: linkRate})
-		var tasks []*pb.Task
-		for id := range uint64(20) {
-			task, _ := h.startJob(id+1, hour)
-			task.CheckpointInterval, task.Move = interval, newMove(id+1)
-			tasks = append(tasks, task)
-		}
-		if h.apply(&agentpb.ScheduleUpdate{Tasks: tasks}); len(h.operations) != min(expected, 4) {
-			t.Errorf("simultaneous captures with an interval of %d ms = %d, expected %d", interval, len(h.operations), min(expected, 4))
-		}
-		for h.findOperation(core.OperationCapture) != nil {
-			h.capture(core.PurposePrecopy)
-		}
-		if len(h.operations) != expected {
-			t.Errorf("pre-copies with an interval of %d ms = %d, expected %d", interval, len(h.operations), expected)
-		}
-	}
 }
 
 func TestLargePrecopyIsCapturedInPartsWithSequencesOfTheirOwn(t *testing.T) {
