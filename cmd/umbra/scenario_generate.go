@@ -95,6 +95,7 @@ func newEvacuationCommand() *cobra.Command {
 	flags.Var(newFractionValue(&options.DirtyFraction), "dirty", "share of the state rewritten in a checkpoint interval")
 	flags.BoolVar(&options.Warm, "warm", false, "let periodic checkpoints replicate the state first")
 	flags.BoolVar(&options.Pinned, "pinned", false, "restrict the jobs to the cell's platform")
+	flags.BoolVar(&options.HotReceivers, "hot-receivers", false, "pin half of the jobs, leave the receivers little heat, and fail one of them")
 	setScenarioWriter(command, &options.Fleet, func([]string) (scenario.Scenario, error) { return scenario.GenerateEvacuation(options) })
 	return command
 }

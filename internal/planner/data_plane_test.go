@@ -215,7 +215,7 @@ func TestTransferRequiresTargetReceiptAndCurrentAttempt(t *testing.T) {
 func TestEvacuationQueuesJobsByPriorityAndSize(t *testing.T) {
 	d := newDataPlane(t, 4, 4)
 	for range 16 {
-		d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes = 1e8 })
+		d.submit("p0-c0", func(spec *pb.Spec) { spec.DirtyMillionths = 1e3 })
 	}
 	critical := d.submit("p0-c0", func(spec *pb.Spec) { spec.Priority = umbrav1.Priority_PRIORITY_CRITICAL })
 	small := d.submit("p0-c0", func(spec *pb.Spec) { spec.StateBytes = 1e6 })

@@ -83,6 +83,9 @@ type EvacuationOptions struct {
 	Warm bool
 	// Pinned restricts the jobs to the platform of the degrading cell.
 	Pinned bool
+	// HotReceivers pins every second job, leaves each other cell the heat for two jobs and an eighth
+	// of the link, and isolates one receiver while a job is paused for it.
+	HotReceivers bool
 }
 
 // NewEvacuationOptions returns 60 jobs of 20 MB, whose wire time is 24 s.
@@ -106,7 +109,7 @@ func GenerateEvacuation(options EvacuationOptions) (Scenario, error) {
 	}
 	wireSeconds := math.Ceil(float64(options.JobCount) * float64(options.StateBytes) * 8 / fleet.BackplaneBitsPerSecond)
 	pathFactor := 1.0
-	if options.Pinned {
+	if options.Pinned || options.HotReceivers {
 		pathFactor = 2
 	}
 	degradeTime, failAfter := 10.0, 10+1.5*pathFactor*wireSeconds
@@ -121,6 +124,10 @@ func GenerateEvacuation(options EvacuationOptions) (Scenario, error) {
 	powerWatts := roundToMillis(min(25, 0.8*(fleet.CellPowerWatts-fleet.SafetyPowerWatts)/float64(options.JobCount)))
 	return newScenario(fleet, endTime, func(merger *eventMerger) {
 		merger.schedule(&Degrade{Header: atTime(degradeTime), Cell: "p0-c0", FailAfterSeconds: new(roundToMillis(failAfter))})
+		if options.HotReceivers {
+			merger.schedule(limitReceiverHeat(fleet, degradeTime-1, 2*0.88*powerWatts+fleet.TransferHeatWatts/8))
+			merger.schedule(&Fault{Header: atTime(degradeTime + wireSeconds/50), Action: ActionIsolate, Target: TargetMoveTarget, AtStep: StepPaused})
+		}
 		for index := range options.JobCount {
 			task := &Submit{
 				Header:     atTime(firstSubmitSeconds + float64(index)/float64(options.JobCount)),
@@ -130,7 +137,7 @@ func GenerateEvacuation(options EvacuationOptions) (Scenario, error) {
 				StateBytes: options.StateBytes, DirtyFraction: new(options.DirtyFraction),
 				CheckpointIntervalSeconds: intervalSeconds, Cells: []string{"p0-c0"},
 			}
-			if options.Pinned {
+			if options.Pinned || options.HotReceivers && index%2 == 1 {
 				task.Platforms = []string{"p0"}
 			}
 			if !merger.emit(task) {
@@ -138,6 +145,15 @@ func GenerateEvacuation(options EvacuationOptions) (Scenario, error) {
 			}
 		}
 	}), nil
+}
+
+// limitReceiverHeat leaves every cell but p0-c0 heatWatts beside its safety share.
+func limitReceiverHeat(fleet Fleet, at, heatWatts float64) *Limit {
+	limit := &Limit{Header: atTime(at), HeatFactor: new((fleet.SafetyHeatWatts + heatWatts) / fleet.CellHeatWatts)}
+	for index := 1; index < fleet.Platforms*fleet.CellsPerPlatform; index++ {
+		limit.Targets = append(limit.Targets, fleet.FormatCellName(index))
+	}
+	return limit
 }
 
 // BacklogOptions configures GenerateBacklog.
