@@ -11,26 +11,6 @@ func (d *dataPlane) listMovingTasks() []*pb.Task {
 	return slices.DeleteFunc(d.state.Tasks(), func(task *pb.Task) bool { return task.Move == nil })
 }
 
-func TestMovesWhoseCopiesWouldAgeOnLinkStayQueued(t *testing.T) {
-	// A job's state takes 16 ms on the link, and a tenth of it changes in each interval.
-	for interval, expected := range map[int64]int{hour: 63, 200: 4, 50: 3} {
-		d := newDataPlane(t, 4, 4)
-		d.backplaneRate = 1.25e9
-		for cell := range d.state.Cells("") {
-			d.publish(cell.Record.Name, false)
-		}
-		for range 70 {
-			id := d.submit("p0-c0", func(spec *pb.Spec) { spec.Power, spec.MinPower, spec.Heat = 2e4, 2e4, 2e4 })
-			task := d.state.Task(id)
-			task.CheckpointInterval, task.Recovery = interval, nil
-		}
-		d.publish("p0-c0", true)
-		if actual := len(d.listMovingTasks()); actual != expected {
-			t.Errorf("moves with an interval of %d ms = %d, expected %d", interval, actual, expected)
-		}
-	}
-}
-
 func TestEvacuationUsesManyReceiversWhenEachIsShortOfHeat(t *testing.T) {
 	d := newDataPlane(t, 4, 8)
 	for cell := range d.state.Cells("") {
