@@ -124,7 +124,7 @@ func (c *Cell) advanceMove(j *job) {
 	case m.state == movePending && c.isSynchronized && !isAnyFetching(c.findObject(j.id).getRecord(), j.task.Move.Chain):
 		c.dropCommit(j)
 		m.unsentBytes = c.estimateUnsentBytes(j)
-		stateBytes := j.task.Spec.StateBytes
+		stateBytes := ledger.GetCheckpointBytes(j.task.Spec)
 		isSmallAndReplicated := stateBytes <= c.countLinkBytes(smallStateLinkTime) && 4*m.unsentBytes <= stateBytes
 		m.mayResume = isSmallAndReplicated
 		c.beginRound(j, ledger.NeedsObject(j.task.Spec) && !isSmallAndReplicated && c.isConverging(j))
@@ -182,19 +182,21 @@ func (c *Cell) beginRound(j *job, isPrecopy bool) {
 
 // estimateUnsentBytes returns the bytes that the least current member of the move's chain lacks.
 func (c *Cell) estimateUnsentBytes(j *job) int64 {
-	record := c.findObject(j.id).getRecord()
-	for _, name := range j.task.Move.Chain {
-		if !ledger.HasData(record.GetContent()) || !ledger.FindReplica(record, name).GetVerified() {
-			return j.task.Spec.StateBytes
-		}
-	}
 	c.visitJob(j)
-	return estimateDirtyBytes(j, j.workDone-j.task.Checkpoint.GetWorkDone())
+	var unsentBytes int64
+	for _, name := range j.task.Move.Chain {
+		held := ledger.FindHeldCheckpoint(j.task, c.findObject(j.id).getRecord(), name)
+		if !ledger.HasData(held.GetContent()) {
+			return ledger.GetCheckpointBytes(j.task.Spec)
+		}
+		unsentBytes = max(unsentBytes, estimateDirtyBytes(j, j.workDone-held.WorkDone))
+	}
+	return unsentBytes
 }
 
 // estimateDirtyBytes returns how much of its state the job rewrites while it does work.
 func estimateDirtyBytes(j *job, work int64) int64 {
-	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(j.task.Spec.StateBytes))
+	return int64(min(1, driver.ComputeDirtyShare(j.task, work)) * float64(ledger.GetCheckpointBytes(j.task.Spec)))
 }
 
 // countLinkBytes returns what the link carries in duration.

@@ -19,7 +19,7 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 	if !ledger.MustMoveJobs(cell.Record) || cell.TaskCount() == cell.MoveCount {
 		return
 	}
-	isFailing := cell.Record.Telemetry.GetDegraded()
+	isFailing := m.isFailing(cell.Name)
 	var queue []*ledgerpb.Task
 	for _, task := range slices.Collect(cell.Tasks()) {
 		switch {
@@ -68,22 +68,38 @@ func (m *Manager) compareEvacuationOrder(a, b *ledgerpb.Task) int {
 	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(getWorkPerByte(b), getWorkPerByte(a)))
 }
 
+// listReplicaCells returns the other cells with an active replica of the task, those with the newest versions first.
+func (m *Manager) listReplicaCells(task *ledgerpb.Task) (names []string) {
+	object := m.state.Object(task.Id)
+	for _, replica := range object.GetReplicas() {
+		if replica.Cell != task.Cell && !replica.Retiring {
+			names = append(names, replica.Cell)
+		}
+	}
+	slices.SortStableFunc(names, func(a, b string) int {
+		return ledger.CompareVersions(ledger.FindHeldCheckpoint(task, object, b).GetContent(), ledger.FindHeldCheckpoint(task, object, a).GetContent())
+	})
+	return names
+}
+
 // findEvacuationTarget returns a placement on another cell. It uses only free
 // capacity, so an evacuation never displaces a job and cannot cascade.
 func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline Pipeline) (lifecycle.Placement, bool) {
 	source := m.state.Cell(task.Cell).Record
-	var replicaCells []string
-	for _, replica := range m.state.Object(task.Id).GetReplicas() {
-		if replica.Cell != source.Name && !replica.Retiring {
-			replicaCells = append(replicaCells, replica.Cell)
-		}
-	}
+	replicaCells := m.listReplicaCells(task)
 	isUnusable := func(cell *ledger.Cell) bool { return cell.Record.Name == source.Name }
 	isPenalized := func(cell *ledger.Cell) bool { return isUnusable(cell) || m.replicas.IsPenalized(now, cell.Record.Name) }
-	// A receiver that is short of heat would divide its rate among its moves.
-	isBusy := func(cell *ledger.Cell) bool { return isPenalized(cell) || pipeline.isSaturated(cell.Name) }
-	// A target on the source's platform makes the backplane carry the state twice.
-	isOnSourcePlatform := func(cell *ledger.Cell) bool { return isBusy(cell) || cell.Record.Platform == source.Platform }
+	isHolder := func(cell *ledger.Cell) bool {
+		return ledger.HasData(ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), cell.Name).GetContent())
+	}
+	// A receiver that is short of heat would divide its rate among its moves, which only a holder makes up for.
+	isBusy := func(cell *ledger.Cell) bool {
+		return isPenalized(cell) || pipeline.isSaturated(cell.Name) && !isHolder(cell)
+	}
+	// A target on the source's platform makes the backplane carry the further copies too.
+	isOnSourcePlatform := func(cell *ledger.Cell) bool {
+		return isBusy(cell) || cell.Record.Platform == source.Platform && !(m.mayShortenChain(task, cell.Name) && isHolder(cell))
+	}
 
 	remainingWork := max(1, lifecycle.ComputeNewInstanceWork(now, task))
 	paddedWork := remainingWork + task.Spec.Power*handoffMargin

@@ -91,10 +91,56 @@ func (m *Manager) StartMove(now int64, old *ledgerpb.Task, target lifecycle.Plac
 	return m.committer.Commit(transaction) == nil
 }
 
-// chooseChain sets the chain of the task's move, and designates its members in
-// object. It prefers cells that already hold the checkpoint. Any other member
-// first fetches it from them, which spares the source's backplane.
+// chooseChain sets the chain of the task's move, and designates its members in object.
 func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) bool {
+	if receiver := m.chooseFirstReceiver(now, object, task); m.mayShortenChain(task, receiver) {
+		task.Move.Chain = []string{receiver}
+	} else {
+		task.Move.Chain = m.chooseFullChain(now, object, task)
+	}
+	if len(task.Move.Chain) == 0 {
+		return false
+	}
+	for _, name := range task.Move.Chain {
+		m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
+	}
+	m.replicas.PlanReplicas(now, object, task)
+	return true
+}
+
+// mayShortenChain reports whether the task's move may end with a copy on receiver alone, which may
+// be empty. A failing cell may die at any moment, so its jobs leave first and get further copies afterwards.
+func (m *Manager) mayShortenChain(task *ledgerpb.Task, receiver string) bool {
+	return receiver != "" && m.isFailing(task.Cell) && m.replicas.SupportsRecoveryPoints(task.Cell) && m.replicas.SupportsRecoveryPoints(receiver)
+}
+
+func (m *Manager) isFailing(cellName string) bool {
+	return m.state.Cell(cellName).Record.Telemetry.GetDegraded()
+}
+
+// chooseFirstReceiver returns the target of the task's move, or else the best cell to save its state on, or "".
+func (m *Manager) chooseFirstReceiver(now int64, object *ledgerpb.Object, task *ledgerpb.Task) string {
+	if task.Move.Target != "" || !m.isFailing(task.Cell) {
+		return task.Move.Target
+	}
+	for _, name := range m.listReplicaCells(task) {
+		if m.canReceive(now, name) && m.state.IsCurrent(ledger.FindReplica(object, name)) {
+			return name
+		}
+	}
+	if cell := m.replicas.ChooseHolder(now, object, task, []string{task.Cell}); cell != nil {
+		return cell.Name
+	}
+	return ""
+}
+
+func (m *Manager) canReceive(now int64, cellName string) bool {
+	return replication.CanTakeCopy(now, m.state.Cell(cellName)) && !m.replicas.IsPenalized(now, cellName)
+}
+
+// chooseFullChain returns the cells with which the final checkpoint of the task's move is
+// acknowledged, or nil. It prefers those that already hold the present one.
+func (m *Manager) chooseFullChain(now int64, object *ledgerpb.Object, task *ledgerpb.Task) []string {
 	holders := []string{task.Cell}
 	if task.Move.Target != "" {
 		holders = append(holders, task.Move.Target)
@@ -105,24 +151,18 @@ func (m *Manager) chooseChain(now int64, object *ledgerpb.Object, task *ledgerpb
 		}
 		extended := append(slices.Clone(holders), replica.Cell)
 		isUseful := len(extended) < ledger.RequiredCopies || m.state.AreSufficientHolders(extended, task.Cell)
-		if isUseful && m.state.HasCopy(replica) && !slices.Contains(holders, replica.Cell) &&
-			replication.CanTakeCopy(now, m.state.Cell(replica.Cell)) && !m.replicas.IsPenalized(now, replica.Cell) {
+		if isUseful && m.state.HasCopy(replica) && !slices.Contains(holders, replica.Cell) && m.canReceive(now, replica.Cell) {
 			holders = extended
 		}
 	}
 	for !m.state.AreSufficientHolders(holders, task.Cell) {
 		cell := m.replicas.ChooseHolder(now, object, task, holders)
 		if cell == nil || len(holders) > ledger.RequiredCopies {
-			return false
+			return nil
 		}
 		holders = append(holders, cell.Record.Name)
 	}
-	task.Move.Chain = holders[1:]
-	for _, name := range task.Move.Chain {
-		m.replicas.DesignateReplica(object, m.state.Cell(name).Record)
-	}
-	m.replicas.PlanReplicas(now, object, task)
-	return len(task.Move.Chain) > 0
+	return holders[1:]
 }
 
 // chooseTransferHeat returns the heat to reserve for reception on the target:

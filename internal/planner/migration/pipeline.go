@@ -79,14 +79,23 @@ func (p Pipeline) IsFullFor(task *ledgerpb.Task) bool {
 		return p.moveCount >= MaxConcurrentMoves
 	}
 	waitTime := p.ByteCount * 1000 / p.backplaneRate
-	staleShare := float64(task.Spec.DirtyMillionths) / 1e6 * float64(waitTime) / float64(cmp.Or(task.CheckpointInterval, task.Spec.Duration))
+	staleShare := float64(task.Spec.DirtyMillionths) / 1e6 * float64(waitTime) / float64(cmp.Or(ledger.GetReplicationInterval(task), task.Spec.Duration))
 	return p.moveCount >= MaxConcurrentMoves || p.moveCount >= usualConcurrentMoves && waitTime >= pipelineDuration || staleShare*staleShareDivisor > 1
 }
 
-// EstimateMoveBytes returns the bytes that the source must send to move the task.
+// EstimateMoveBytes returns the bytes that the source must send to move the task. Before the move
+// has a target, it assumes one that holds the last version that has left the cell.
 func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
-	if ledger.HasData(task.Checkpoint.GetContent()) {
+	held := ledger.FindOffCellCheckpoint(task)
+	if chain := task.Move.GetChain(); len(chain) > 0 {
+		object := m.state.Object(task.Id)
+		held = ledger.FindHeldCheckpoint(task, object, chain[0])
+		if ledger.FindReplica(object, chain[0]).GetFetching() {
+			held = task.Checkpoint
+		}
+	}
+	if ledger.HasData(held.GetContent()) {
 		return lifecycle.ComputeDirtyBytes(task.Spec)
 	}
-	return task.Spec.StateBytes
+	return ledger.GetCheckpointBytes(task.Spec)
 }

@@ -184,7 +184,10 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		}
 	}
 	object.Replicas = slices.DeleteFunc(slices.Clone(object.Replicas), func(replica *ledgerpb.Replica) bool {
-		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || replica.Retiring && !replica.Verified && !m.isPointNeeded(object, task, replica))
+		// A lost cell may return with an earlier disk that has the last copy.
+		mayHaveLastCopy := isLost && ownCell == "" && !ledger.IsEvacuating(m.state.Cell(replica.Cell).Record) && !lifecycle.IsConnected(m.state, replica.Cell)
+		isUseless := replica.Retiring && !replica.Verified && !mayHaveLastCopy && !m.isPointNeeded(object, task, replica)
+		return !isInUse(task, replica) && (!m.state.IsCurrent(replica) || isUseless)
 	})
 	if task.GetMove() == nil {
 		m.reviveReplicas(now, object, task)
@@ -277,6 +280,13 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 	}
 }
 
+// isServedBetterByMove reports whether the replica is the only receiver of a move of task, which may be nil, and should
+// not fetch the checkpoint first: it holds a later version, or the fetch would cross the source's backplane as well.
+func (m *Manager) isServedBetterByMove(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
+	return slices.Equal(task.GetMove().GetChain(), []string{replica.Cell}) &&
+		(replica.Point != nil || m.FindPlatformOf(replica.Cell) == m.FindPlatformOf(task.Cell))
+}
+
 // admitFetches lets the replicas that lack the content fetch it. It reports
 // whether one of them waits for its platform's bandwidth.
 func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (isWaiting bool) {
@@ -288,6 +298,7 @@ func (m *Manager) admitFetches(object *ledgerpb.Object, task *ledgerpb.Task) (is
 		}
 		platform := m.FindPlatformOf(replica.Cell)
 		switch {
+		case !replica.Fetching && m.isServedBetterByMove(task, replica):
 		case replica.Fetching || isInUse(task, replica):
 			replica.Fetching = true
 		case m.yieldsToMoves(object):
