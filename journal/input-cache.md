@@ -30,3 +30,10 @@ The unpacked size of an image or a directory is bounded, but not reserved, since
 
 The planner remembers where tasks with a large artifact have started in the last 10 to 20 minutes, tries those cells first, and plans no
 staging time there. This needs no report from the agents. A wrong guess makes the job late, which extends its reservation.
+
+## Result
+
+`bench/inputs` runs 200 jobs that share 445 MB on 16 cells of 4 platforms. It took 14.4 and 13.0 s on a machine with a load average above 200,
+and the cells fetched 5.8 GB: once for each of the 13 cells that held no replica. The independent measurement of 0.1.0 was 449 s and 89 GB;
+we did not repeat it, since its copies would have filled the disk. `TestInputsOnARunningCluster` checks with the simulator's meter that
+each platform receives an input once.

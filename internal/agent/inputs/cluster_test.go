@@ -23,6 +23,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster/clustertest"
 	"github.com/kobalt-orbital/umbra/internal/harness/imagetest"
+	"github.com/kobalt-orbital/umbra/internal/harness/recording"
 )
 
 type testCluster struct{ *clustertest.Cluster }
@@ -85,6 +86,10 @@ func (c testCluster) testSharedInput(t *testing.T) {
 	require.Value(rand.NewChaCha8([32]byte{}).Read(content))
 	artifact := require.Value(c.Tenant.UploadArtifact(t.Context(), "", "shared", bytes.NewReader(content), int64(len(content)), nil))
 	expectedLogs := fmt.Sprintf("%x  -\n", sha256.Sum256(content))
+	simulator := require.Value(recording.DialSimulator(c.Config))
+	defer simulator.Connection.Close()
+	observations := require.Value(simulator.Observe(t.Context(), &umbrav1.ObserveRequest{}))
+	require.Value(observations.Recv())
 	const cellCount, jobsPerCell = 12, 2
 	for index := range cellCount * jobsPerCell {
 		spec := newSpec("sha256sum < /umbra/inputs/shared", "shared")
@@ -97,6 +102,20 @@ func (c testCluster) testSharedInput(t *testing.T) {
 	}
 	if expected := int64((cellCount - len(artifact.Holders)) * len(content)); transferredBytes < expected || transferredBytes > expected+1<<20 {
 		t.Errorf("transferred bytes = %d, expected %d: once for each cell that is no holder", transferredBytes, expected)
+	}
+	bytesFromOtherPlatforms := map[string]int64{}
+	for meteredBytes := int64(0); meteredBytes < transferredBytes; {
+		for _, transfer := range require.Value(observations.Recv()).Transfers {
+			meteredBytes += transfer.ByteCount
+			if platform := transfer.TargetCell[:2]; platform != transfer.SourceCell[:2] {
+				bytesFromOtherPlatforms[platform] += transfer.ByteCount
+			}
+		}
+	}
+	for platform, byteCount := range bytesFromOtherPlatforms {
+		if byteCount > int64(len(content))*3/2 {
+			t.Errorf("%s received %d bytes from other platforms, expected the %d of the input once", platform, byteCount, len(content))
+		}
 	}
 	if task := c.runTask(t, "shared-anywhere", newSpec("sha256sum < /umbra/inputs/shared", "shared"), expectedLogs); task.TransferredBytes > 1<<20 {
 		t.Errorf("a later task transferred %d bytes, expected a cached input", task.TransferredBytes)
