@@ -202,6 +202,7 @@ func (c *checker) splitCommit(commit *Commit) {
 	c.lastCommits[commit.Shard] = commit.Position
 	for _, task := range commit.Tasks {
 		c.addTaskItem(task.TaskKey, &taskItem{Revision: &Revision{commit.Position, task}})
+		c.splitDependencies(commit.Position, &task)
 	}
 	for _, cell := range commit.Cells {
 		c.run.health.addRecord(commit.Position, cell)

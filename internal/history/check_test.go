@@ -114,6 +114,19 @@ func (f *fixture) addJob() {
 		JobEvent{TaskKey: jobKey, Version: Version{2, 3}, Kind: JobExited, Time: 40 * second, Cell: "p1-c0"})
 }
 
+// requeueDeferredTask makes the rejected task wait again from 28 s on, and returns the call.
+func (f *fixture) requeueDeferredTask(deadline time.Duration) *Call {
+	record := f.deferred[0].Tasks[0]
+	record.Revision, record.Decision.Version = 3, 3
+	record.RequeueCount = 1
+	f.deferred = append(f.deferred, newTaskCommit(28*second, record))
+	call := newCall(MethodRequeue, 28*second, f.deferred[2])
+	call.Request = &Request{Deadline: deadline}
+	f.calls[4] = newCall(MethodFinalRead, 61*second, f.deferred[2])
+	f.calls = append(f.calls, call)
+	return call
+}
+
 func (f *fixture) getJob(index int) *TaskRecord { return &f.job[index].Tasks[0] }
 
 func (f *fixture) getEvent(kind, cell string, version Version) *JobEvent {
@@ -181,6 +194,12 @@ func checkFixture(t *testing.T, change func(*fixture)) *Result {
 		t.Fatal(err)
 	}
 	return result
+}
+
+func TestRequeueWithALaterDeadlineIsNoViolation(t *testing.T) {
+	if result := checkFixture(t, func(f *fixture) { f.requeueDeferredTask(90 * second) }); len(result.Violations) > 0 {
+		t.Errorf("violations = %v, expected none", result.Violations)
+	}
 }
 
 func TestCheckAcceptsValidHistories(t *testing.T) {
@@ -314,6 +333,11 @@ var violatingHistories = []struct {
 	}},
 	{RuleSuccessWithoutWork, "too quick", func(f *fixture) { f.calls[0].Request.Duration = 40 * second }},
 
+	{RuleDependencyOrder, "started before its dependency", func(f *fixture) { f.getJob(0).Dependencies = []string{deferredKey.RequestID} }},
+	{RuleDependencyOrder, "started after its dependency was rejected", func(f *fixture) { f.getJob(3).Dependencies = []string{deferredKey.RequestID} }},
+	{RuleDependencyOrder, "rejected for a running dependency", func(f *fixture) { f.deferred[1].Tasks[0].Dependencies = []string{jobKey.RequestID} }},
+	{RuleChangeAfterFinish, "requeued without a call", func(f *fixture) { f.requeueDeferredTask(90 * second).Code = "FailedPrecondition" }},
+	{RuleOverdue, "waiting past the deadline of its requeue", func(f *fixture) { f.requeueDeferredTask(50 * second) }},
 	{RuleOverdue, "rejected late", func(f *fixture) { f.deferred[1].Position = newPosition(30*second + time.Millisecond) }},
 	{RuleOverdue, "never decided again", func(f *fixture) { f.deferred = f.deferred[:1] }},
 	{RuleOverdue, "ledger clock is behind", func(f *fixture) { f.deferred[1].Received = 36 * second }},

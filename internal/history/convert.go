@@ -92,6 +92,7 @@ func (c Converter) convertTask(task *umbrav1.Task) TaskRecord {
 		Reservation: convertAll(task.Reservation, c.convertSegment),
 		MoveTarget:  task.Move.GetTargetCell(), MoveReservation: convertAll(task.Move.GetReservation(), c.convertSegment),
 		MoveCount: task.MoveCount, FinishedAt: c.convertTime(task.FinishedAt), Failure: task.Failure,
+		RequeueCount: task.RequeueCount, Dependencies: c.listDependencies(task),
 		Checkpoint: convertCheckpoint(task.Checkpoint), Points: convertAll(task.RecoveryPoints, convertCheckpoint),
 	}
 }
@@ -102,6 +103,21 @@ func convertCheckpoint(checkpoint *umbrav1.Checkpoint) Checkpoint {
 		Holders: checkpoint.GetHolders(), OutputCount: checkpoint.GetOutputCount(),
 		NewOutputs: convertAll(checkpoint.GetNewOutputs(), func(output *umbrav1.Output) Output { return Output{output.Name, output.Digest} }),
 	}
+}
+
+func (c Converter) listDependencies(task *umbrav1.Task) (requestIDs []string) {
+	if failed := task.Decision.GetReason().GetDependency(); failed != "" && task.State == umbrav1.TaskState_TASK_STATE_REJECTED {
+		return []string{failed}
+	}
+	if task.Spec.GetGroup() == "" || !new(c.ConvertStatus(task)).IsStarted() {
+		return nil
+	}
+	for _, input := range task.Spec.Inputs {
+		if input.Task != "" {
+			requestIDs = append(requestIDs, input.Task)
+		}
+	}
+	return append(requestIDs, task.Spec.DependsOn...)
 }
 
 func (c Converter) convertSegment(segment *umbrav1.Segment) Segment {

@@ -24,7 +24,7 @@ func (t *taskChecker) checkDecisions() {
 			t.report(RuleFalseReason, at, "decision %d (%s) has reason %s with requested=%v and available=%v of %q",
 				decision.Version, decision.Outcome, decision.Reason, decision.Requested, decision.Available, decision.Resource)
 		}
-		if previous.IsFinished() {
+		if previous.IsFinished() && !t.isRequeue(previous, revision) {
 			t.report(RuleChangeAfterFinish, at, "revision %d in state %s follows the final state %s", revision.Revision, revision.State, previous.State)
 		}
 		if revision.IsFinished() && len(revision.Reservation)+len(revision.MoveReservation) > 0 {
@@ -122,7 +122,7 @@ func (t *taskChecker) checkDeadline() {
 		if revision.IsFinished() || outcome != OutcomeDeferred && outcome != OutcomeNeedsApproval {
 			continue
 		}
-		deadline := t.FirstSubmit.Request.Deadline
+		deadline := t.findDeadline(revision)
 		due := extendPastOutages(t.run.getOutages(revision.Shard), deadline)
 		waitedUntil := t.run.End.Time
 		if index+1 < len(t.Revisions) {

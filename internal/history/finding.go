@@ -23,6 +23,7 @@ const (
 	RuleAcknowledgedLost  Rule = "P1/acknowledged_lost"
 	RuleChangeAfterFinish Rule = "P1/change_after_finish"
 	RuleUnrequestedChange Rule = "P1/unrequested_change"
+	RuleDependencyOrder   Rule = "P1/dependency_order"
 	RuleNotLinearizable   Rule = "P1/not_linearizable"
 
 	RuleOvercommittedState Rule = "P2/overcommitted_state"

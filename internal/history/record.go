@@ -84,9 +84,12 @@ type Method string
 
 // The recorded methods.
 const (
-	MethodSubmit        Method = "submit"
-	MethodCancel        Method = "cancel"
-	MethodApprove       Method = "approve"
+	MethodSubmit  Method = "submit"
+	MethodCancel  Method = "cancel"
+	MethodApprove Method = "approve"
+	// The Request of these two has only the new deadline, or 0.
+	MethodUpdate        Method = "update"
+	MethodRequeue       Method = "requeue"
 	MethodDeny          Method = "deny"
 	MethodGet           Method = "get"
 	MethodListDecisions Method = "list_decisions"
@@ -215,9 +218,12 @@ type TaskRecord struct {
 	MoveCount       uint32     `json:"move_count,omitempty"`
 	Checkpoint      Checkpoint `json:"checkpoint,omitzero"`
 	// Points lists the recovery points, oldest first.
-	Points     []Checkpoint  `json:"points,omitempty"`
-	FinishedAt time.Duration `json:"finished_at,omitempty"`
-	Failure    string        `json:"failure,omitempty"`
+	Points       []Checkpoint  `json:"points,omitempty"`
+	FinishedAt   time.Duration `json:"finished_at,omitempty"`
+	Failure      string        `json:"failure,omitempty"`
+	RequeueCount uint32        `json:"requeue_count,omitempty"`
+	// Dependencies has all of them while the task is started, and the one that it was rejected for.
+	Dependencies []string `json:"dependencies,omitempty"`
 }
 
 // Segment is a constant reservation over [Start, End).

@@ -35,6 +35,8 @@ type Task struct {
 	// FirstSubmit is the earliest submission of the spec that the cluster took,
 	// or the earliest of all if it took none. It is nil if there was none.
 	FirstSubmit *Call
+
+	uses []*dependencyUse
 }
 
 // taskItem has one field set.
@@ -42,6 +44,7 @@ type taskItem struct {
 	Call     *Call
 	Revision *Revision
 	Event    *JobEvent
+	Use      *dependencyUse
 }
 
 func (i *taskItem) getKey() TaskKey {
@@ -50,6 +53,8 @@ func (i *taskItem) getKey() TaskKey {
 		return i.Call.TaskKey
 	case i.Revision != nil:
 		return i.Revision.TaskKey
+	case i.Use != nil:
+		return i.Use.TaskKey
 	}
 	return i.Event.TaskKey
 }
@@ -62,6 +67,8 @@ func assembleTask(items []*taskItem) *Task {
 			task.Calls = append(task.Calls, item.Call)
 		case item.Revision != nil:
 			task.Revisions = append(task.Revisions, item.Revision)
+		case item.Use != nil:
+			task.uses = append(task.uses, item.Use)
 		default:
 			task.Events = append(task.Events, item.Event)
 		}
@@ -125,6 +132,7 @@ func (c *checker) checkTasks(items []*taskItem) {
 		rules.checkReplies()
 		rules.checkLinearizability()
 		rules.checkInstances()
+		rules.checkConsumers()
 		if task.FirstSubmit != nil {
 			rules.checkDeadline()
 			rules.findAnomalies()

@@ -138,12 +138,17 @@ func (w *fleetWorkload) drawSpec() *ledgerpb.Spec {
 	return spec
 }
 
-// submitRequest creates a task, and schedules later calls about it in random order.
+// submitRequest creates a task without a group.
 func (w *fleetWorkload) submitRequest(r *request) {
 	if r.spec = w.drawSpec(); w.DrawPercent(25) {
 		pinned := world.DrawOne(w.World, w.cells...)
 		r.spec.Platforms = []string{pinned.platform}
 	}
+	w.submitWithCalls(r)
+}
+
+// submitWithCalls submits a request that has its spec, and schedules later calls about it in random order.
+func (w *fleetWorkload) submitWithCalls(r *request) {
 	w.submit(r, w.drawView())
 	scheduleCall := func(percent int, call func()) {
 		for w.DrawPercent(percent) {
@@ -157,6 +162,7 @@ func (w *fleetWorkload) submitRequest(r *request) {
 	scheduleCall(10, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Cancel{Cancel: r.key}}) })
 	scheduleCall(30, func() { callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Explain{Explain: r.key}}) })
 	scheduleCall(50, func() { w.findOwner(r, w.drawView(), func(*ledgerChecker) {}) })
+	scheduleCall(30, func() { w.amendTask(r) })
 	if r.spec.Power > approvalThreshold {
 		scheduleCall(60, func() {
 			callOwner(&ledgerpb.Command{Kind: &ledgerpb.Command_Approve{Approve: &ledgerpb.ApproveCommand{Key: r.key, Approved: w.DrawPercent(80)}}})

@@ -90,6 +90,9 @@ func (w *fleetWorkload) startLoad() []fault {
 		r := w.addRequest()
 		w.Schedule(w.DrawDuration(0, fleetFaultDuration*3/4), func() { w.submitRequest(r) })
 	}
+	for range world.DrawOne(w.World, 0, 1, 2) {
+		w.addPipeline()
+	}
 	clients := w.StartProcess(func() {})
 	clients.Repeat(500*time.Millisecond, w.checkDeadlines)
 	w.startWatchers(clients)

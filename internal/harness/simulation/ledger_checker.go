@@ -37,6 +37,9 @@ type ledgerChecker struct {
 	// copy that a fault destroyed stays listed: the protocol is not to blame for it.
 	holders map[versionKey][]string
 	callIDs []uint64
+	// allowedRequeues counts, by request ID, the calls that may still requeue a task. cancelledAt has a sequence by group.
+	allowedRequeues map[string]int
+	cancelledAt     map[string]uint64
 	// publishedLimits holds each cell's publications, in order.
 	publishedLimits map[string][][]*ledgerpb.LimitStep
 }
@@ -49,6 +52,7 @@ func getVersionKey(id uint64, content *ledgerpb.Content) versionKey {
 
 func newLedgerChecker(g *group, owners map[string]uint32) *ledgerChecker {
 	return &ledgerChecker{
+		allowedRequeues: map[string]int{}, cancelledAt: map[string]uint64{},
 		group: g, owners: owners, revisions: map[uint64][]*ledgerpb.Task{}, taskIDs: map[string]uint64{}, liveTasks: map[uint64]*ledgerpb.Task{},
 		cells: map[string]*ledgerpb.Cell{}, objects: map[uint64]*ledgerpb.Object{}, lastDigests: map[uint64]string{}, holders: map[versionKey][]string{},
 		committedDigests: map[string]bool{}, stagedOutputs: map[string]*umbrav1.Output{}, publishedLimits: map[string][][]*ledgerpb.LimitStep{},
@@ -109,6 +113,7 @@ func (l *ledgerChecker) applyTransaction(transaction *ledgerpb.Transaction) {
 		c.Logf("ledger %d #%d: object %v", l.id, l.sequence, object)
 		l.objects[object.Id] = object
 	}
+	l.recordCancellations(transaction)
 	l.checkPreemptions(transaction)
 	for _, task := range transaction.Tasks {
 		c.Logf("ledger %d #%d: %v", l.id, l.sequence, taskSummary{task})
@@ -173,12 +178,13 @@ func (l *ledgerChecker) applyTask(task *ledgerpb.Task) {
 	switch {
 	case old != nil && old.Id != task.Id:
 		c.Failf("P1: request %s has the tasks %d and %d", task.RequestId, old.Id, task.Id)
-	case old != nil && !isLive(old):
+	case old != nil && !isLive(old) && !l.takeRequeue(old, task):
 		c.Failf("P1: task %d changed after it finished", task.Id)
 	case task.Revision != old.GetRevision()+1 || task.Epoch < old.GetEpoch():
 		c.Failf("P1: %v follows %v", taskSummary{task}, old)
 	case task.Status != ledgerpb.Status_STATUS_FORWARDED:
 		l.checkDecision(old, task)
+		l.checkPipeline(old, task)
 		l.checkPoints(old, task)
 		l.checkCheckpoint(old, task)
 	}

@@ -90,7 +90,11 @@ func visitInOrder(count uint32, visit func(index uint32) error) (err error) {
 func (w *fleetWorkload) submit(r *request, view *directory.View) {
 	w.runOnServer(view, func(ctx context.Context, router *submission.Router) {
 		entry := &submission.Entry{Command: r.newSubmission(view)}
-		router.SubmitToHomes(ctx, []*submission.Entry{entry}, func([]*submission.Entry) {})
+		submitEntries := router.SubmitToHomes
+		if r.spec.Pipeline != nil {
+			submitEntries = router.SubmitGroups
+		}
+		submitEntries(ctx, []*submission.Entry{entry}, submission.IgnoreFinished)
 		switch {
 		case status.Code(entry.Err) == codes.Unavailable:
 			w.retryLater("a submission", func() { w.submit(r, w.drawView()) })

@@ -57,6 +57,12 @@ func listMutations() []mutation {
 		{name: "slot-fence", edits: []edit{
 			{"planner/admission.go", "command.SlotTableVersion < fence {", "command.SlotTableVersion < fence && false {"},
 		}},
+		{name: "failure-marker", edits: []edit{
+			{"planner/dependency/graph.go", "&& g.producers[task.Id] != nil {", "&& g.producers[task.Id] != nil && false {"},
+		}},
+		{name: "requeue-once", edits: []edit{
+			{"planner/calls.go", " && command.GetRequeue() == nil", ""},
+		}},
 		{name: "call-record", edits: []edit{
 			{"planner/calls.go", "binary.BigEndian.Uint64(record) == key.id {", "binary.BigEndian.Uint64(record) == key.id && false {"},
 		}},
