@@ -30,6 +30,7 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 		return pflag.NormalizedName(name)
 	})
 	paths := flags.StringArrayP("file", "f", nil, "task `file`, like a FILE argument")
+	idPrefix := flags.String("id-prefix", "", "`text` to put before each ID and group, and before the references among these tasks, to run a file anew")
 	fieldValues := make([][]string, len(fields))
 	for i, field := range fields {
 		addValue := func(value string) error {
@@ -72,6 +73,7 @@ func addTaskSourceFlags(command *cobra.Command) (readTasks func(arguments []stri
 		if err != nil {
 			return nil, exitError{err, exitUsage}
 		}
+		taskfile.AddPrefix(tasks, *idPrefix)
 		originByID := map[string]string{}
 		for _, task := range tasks {
 			if origin, ok := originByID[task.RequestID]; ok {

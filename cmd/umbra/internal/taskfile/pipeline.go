@@ -1,6 +1,7 @@
 package taskfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path"
@@ -106,6 +107,31 @@ func expandReferences(spec *umbrav1.TaskSpec, sizes map[string]uint32) {
 				element.Path = path.Join(input.Path, element.Task)
 			}
 			spec.Inputs = append(spec.Inputs, element)
+		}
+	}
+}
+
+// AddPrefix renames tasks, which are expanded, with their groups and their references to each other. Their inputs keep their paths.
+func AddPrefix(tasks []*Task, prefix string) {
+	isRenamed := map[string]bool{}
+	for _, task := range tasks {
+		isRenamed[task.RequestID] = true
+	}
+	for _, task := range tasks {
+		task.RequestID = prefix + task.RequestID
+		if task.Spec.Group != "" {
+			task.Spec.Group = prefix + task.Spec.Group
+		}
+		for index, requestID := range task.Spec.DependsOn {
+			if isRenamed[requestID] {
+				task.Spec.DependsOn[index] = prefix + requestID
+			}
+		}
+		for _, input := range task.Spec.Inputs {
+			if isRenamed[input.Task] {
+				input.Path = cmp.Or(input.Path, input.Task)
+				input.Task = prefix + input.Task
+			}
 		}
 	}
 }
