@@ -120,3 +120,16 @@ func TestCancelledBatchStartsNothingMore(t *testing.T) {
 	s.advance(61_000)
 	expectEqual(t, "setting", s.state.Setting(key), nil)
 }
+
+// A cell that has not yet learned of the failure would delete the copy of its receipt when it does.
+func TestRequeueVoidsTheReceiptsOfCellsThatDoNotKnowOfIt(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	first := s.submit("task", 100, 60_000, 600_000, asProgramWithState(1_000))
+	earlierReplicas := s.state.Object(first.Id).Replicas
+	s.execute(newResultCommand(first, 1, earlierReplicas))
+	s.tryWithFinished(newRequeueCommand("task", nil))
+	s.settle()
+	s.expectRefusal(newResultCommand(s.tasks["task"], 0, earlierReplicas), pb.Refusal_REFUSAL_INSUFFICIENT_COPIES, "")
+	s.execute(newResultCommand(s.tasks["task"], 0, s.state.Object(first.Id).Replicas))
+	s.expectStatus("task", pb.Status_STATUS_SUCCEEDED)
+}

@@ -171,3 +171,36 @@ func TestProducersRunInTimeForTheFinalDeadline(t *testing.T) {
 	s.advance(1_200_000)
 	s.expectStatus("mosaic", pb.Status_STATUS_SUCCEEDED)
 }
+
+// newResultCommand returns the exit of the task with a result of 500 bytes, and the receipts of replicas.
+func newResultCommand(task *pb.Task, exitCode int32, replicas []*pb.Replica) *pb.Command {
+	exit := &pb.ExitReport{ExitCode: exitCode, Result: &pb.Checkpoint{Content: &pb.Content{Epoch: task.Epoch, Sequence: 1, ResultTree: []byte("result"), ResultBytes: 500}}}
+	for _, replica := range replicas {
+		exit.Receipts = append(exit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+	}
+	return newExitCommand(task, exit)
+}
+
+func TestOutputsStayUntilTheirConsumersEnd(t *testing.T) {
+	s := newTestShard(t, 2, 2)
+	s.hasManualExits = true
+	for cell := range s.state.Cells("") {
+		s.register(cell.Name, &pb.Agent{DiskId: 1, BootId: 2, StorageBytes: 1 << 40, MemoryBytes: 1 << 30, ProtocolVersion: ledger.AgentProtocol})
+	}
+	s.setPolicy(&pb.Policy{ObjectRetention: 1_000})
+	withInput := func(spec *pb.Spec) { spec.Inputs = []*pb.Input{{Task: "producer", Path: "producer"}} }
+	producer := s.submit("producer", 100, 60_000, 600_000, asProgramWithState(1_000), dependingOn())
+	spec := s.newSpec(100, 60_000, 600_000, asProgramWithState(1_000), dependingOn(), withInput)
+	s.execute(newSubmitCommand("consumer", spec))
+	s.execute(newResultCommand(producer, 0, s.state.Object(producer.Id).Replicas))
+	s.restartPlanner()
+	s.advance(5_000)
+	s.expectStatus("consumer", pb.Status_STATUS_STARTED)
+	input := s.execute(newSubmitCommand("consumer", spec)).Task.Spec.Inputs[0]
+	if input.TaskId != producer.Id || input.SizeBytes != 500 || s.state.Object(producer.Id) == nil {
+		t.Fatalf("input = %v with the object %v", input, s.state.Object(producer.Id))
+	}
+	s.cancel("consumer")
+	expectEqual(t, "object", s.state.Object(producer.Id), nil)
+	s.expectRefusal(newSubmitCommand("late", spec), pb.Refusal_REFUSAL_WRONG_STATE, "expired")
+}

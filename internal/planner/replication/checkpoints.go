@@ -106,7 +106,9 @@ func (m *Manager) CompleteTransaction(transaction *ledgerpb.Transaction) {
 		if task.Recovery == nil {
 			continue
 		}
-		if old := m.state.Task(task.Id); len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || ledger.IsFinished(task) || isNewCheckpoint(old, task)) {
+		// The transaction that records a task's first point may also finish it.
+		old, isFinished := m.state.Task(task.Id), ledger.IsFinished(task)
+		if isFinished && len(ledger.GetPoints(task)) > 0 || len(ledger.GetPoints(old)) > 0 && (task.Epoch != old.Epoch || isFinished || isNewCheckpoint(old, task)) {
 			m.syncPoints(task, m.IncludeObject(transaction, task))
 		}
 	}

@@ -35,10 +35,15 @@ func (m *Manager) ReopenObject(transaction *ledgerpb.Transaction, task *ledgerpb
 	if old == nil {
 		return nil
 	}
+	if ledger.HasData(old.Content) && !m.state.HasRequiredCopies(old.Replicas, "") {
+		return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "the checkpoint of task %q lacks copies, and is being repaired", task.RequestId)
+	}
 	object := m.IncludeObject(transaction, task)
 	object.ExpiresAt, object.KeepsState = 0, false
 	object.ReservedBytes = max(object.ReservedBytes, ledger.ComputeReservedBytes(task.Spec))
 	for _, replica := range object.Replicas {
+		// A cell deletes every newer version once it learns that the task has finished, so its receipts count only after it knows of the requeue.
+		replica.Grant, replica.Fetching = transaction.Sequence, false
 		if growth := object.ReservedBytes - old.ReservedBytes; growth > max(0, m.state.Cell(replica.Cell).GetVacancy().Storage) {
 			return commit.Refuse(ledgerpb.Refusal_REFUSAL_EXHAUSTED, "cell %q holds the checkpoint of task %q, and lacks %d bytes of storage for the next", replica.Cell, task.RequestId, growth)
 		}

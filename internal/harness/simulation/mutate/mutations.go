@@ -79,8 +79,8 @@ func listMutations() []mutation {
 			{"store/feed.go", "after < progress.FeedFloor {", "after < progress.FeedFloor && false {"},
 			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
 		}},
-		{name: "submission-gate", processTest: "TestGateHoldsBack", edits: []edit{
-			{"server/submission_gate.go", "return share.heldCount == 0 ||", "return true ||"},
+		{name: "admission-share", processTest: "TestPoolHoldsBack", edits: []edit{
+			{"server/admission/pool.go", "own.waiters.Len() > 0 || own.held >= p.computeShare() {", "own.waiters.Len() > 0 {"},
 		}},
 	}...)
 }
