@@ -18,6 +18,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Committing a cut of the whole fleet | [cut-latency](cut-latency.md) | `planner` | Current |
 | Five resources share one timeline | [resource-vector](resource-vector.md) | `timeline` | Current |
 | Moving a job, or letting it wait | [unsaved-work](unsaved-work.md) | `planner` | Current |
+| Dependencies, arrays and changes to a task | [pipelines](pipelines.md) | `planner/dependency` | Current |
 | What a job gets beyond its duration | [overruns](overruns.md) | `planner` | Current |
 | The generators and the goodput bound | [workloads-and-bound](workloads-and-bound.md) | `scenario` | Current |
 | Goodput on other kinds of workload | [weak-workloads](weak-workloads.md) | `planner` | Current |
