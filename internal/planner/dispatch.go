@@ -5,7 +5,6 @@ import (
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
-	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
 )
 
@@ -60,9 +59,7 @@ func (p *Planner) visitCell(now int64, cell *cellEntry) bool {
 	if !p.speedUpTasks(now, cell) || !p.fillCell(now, cell) {
 		return false
 	}
-	if len(cell.slowedIDs) > 0 {
-		p.resumeOverruns(now, cell)
-	}
+	p.resumeOverruns(now, cell)
 	wastedCost := p.committer.GetCost() - cost - usefulCost*int64(p.state.Sequence()-sequence)
 	cell.nextFillAt = now + min(wastedCost*p.costRate.perMillisecond/busyCostRate, maxFillDelay)
 	return true
@@ -79,7 +76,7 @@ func (p *Planner) findNextVisitTime(now int64, cell *cellEntry) int64 {
 		}
 	}
 	next := min(now+maxVisitDelay, p.findStalenessTime(cell), p.findRiseExpiry(cell), cell.nextLimitAt, cell.cut.oscillation.getReleaseTime())
-	if len(cell.slowedIDs) > 0 || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
+	if cell.slowed.mayBeFaster() || p.fleet.all.queues.hasWaiters() || cell.platform.queues.hasWaiters() {
 		if steps := cell.Timeline.Steps(now); len(steps) > 1 {
 			next = min(next, steps[1].Start)
 		}
@@ -102,51 +99,4 @@ func (p *Planner) revokeAdvanceReservations(now int64, cell *cellEntry) {
 			_ = p.committer.CommitTasks(now, task)
 		}
 	}
-}
-
-// speedUpTasks gives free load to the cell's throttled, suspended and uncovered tasks.
-// It returns false if it has stopped at maxChangesPerPass.
-func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
-	changeCount := 0
-	var slowed []*ledgerpb.Task
-	for _, id := range cell.slowedIDs {
-		if task := p.state.Task(id); task.Move == nil && lifecycle.ComputeRemainingWork(now, task) > 0 && !ledger.IsOverrunning(task) {
-			slowed = append(slowed, task)
-		}
-	}
-	for _, old := range slowed {
-		isCovered := lifecycle.ComputeUncoveredWork(old) == 0
-		end := int64(Never)
-		if isCovered {
-			var power int64
-			if segment := ledger.FindSegment(old.Reservation, now); segment != nil {
-				power = segment.Power
-			}
-			if power == old.Spec.Power || power+cell.Timeline.At(now).Free().Power < max(old.Spec.MinPower, power+old.Spec.Power/8) {
-				continue
-			}
-			end = lifecycle.GetReservationEnd(old) - minSpeedup
-		} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
-			continue
-		}
-		demand := p.newCellDemand(now, old, cell)
-		demand.End = min(demand.End, end)
-		profile, found := p.fitProfile(now, old, cell, &demand)
-		if !found {
-			continue
-		}
-		task := lifecycle.CopyTask(old)
-		lifecycle.ReplaceProfile(now, task, profile)
-		// A profile that only finishes earlier keeps the decision, until no change is left to report.
-		if isAsRequested := isAsRequested(now, task, profile); isAsRequested || !isCovered {
-			lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested))
-		}
-		if p.committer.CommitTasks(now, task) == nil {
-			changeCount++
-			if changeCount == maxChangesPerPass {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -70,8 +70,10 @@ type cellEntry struct {
 	name          string
 	validUntil    int64
 	isSchedulable bool
-	isCordoned    bool
-	positions     [levelCount]position
+	// canHostAll is set if ledger.CanHost holds for every task.
+	canHostAll bool
+	isCordoned bool
+	positions  [levelCount]position
 	// nextVisitAt is the time of the cell's entry in fleet.visits, or Never.
 	nextVisitAt int64
 	isRemoved   bool
@@ -101,8 +103,7 @@ type cellEntry struct {
 type taskFields struct {
 	platform              *pool
 	isUnranked, isChanged bool
-	// slowedIDs holds the started tasks with less than full power or too short a profile.
-	slowedIDs ledger.IDSet
+	slowed                slowedTasks
 	// rankTolerance is how much more load exits may free before the cell is ranked again.
 	rankTolerance int64
 }
@@ -149,6 +150,7 @@ func (f *fleet) putCell(now int64, old *ledgerpb.Cell, cell *ledger.Cell) {
 	entry.nextFillAt = 0
 	entry.isCordoned = record.Cordoned
 	entry.isSchedulable = ledger.IsSchedulable(record)
+	entry.canHostAll = !record.Cordoned && record.Agent.GetProtocolVersion() >= ledger.AgentProtocol
 	entry.validUntil = getValidity(record)
 	entry.nextLimitAt = 0
 	entry.unobservedRiseAt = findUnobservedRise(record)
@@ -199,7 +201,7 @@ func (f *fleet) absorbExit(task *ledgerpb.Task) bool {
 	}
 	cell := f.cells.Get(task.Cell)
 	cell.rankTolerance -= max(task.Spec.Power, task.Spec.Heat)
-	return cell.rankTolerance > 0 && cell.TaskCount() >= minBusyTasks && len(cell.slowedIDs) == 0 && !cell.platform.queues.hasWaiters()
+	return cell.rankTolerance > 0 && cell.TaskCount() >= minBusyTasks && !cell.slowed.mayBeFaster() && !cell.platform.queues.hasWaiters()
 }
 
 // markCellsOf marks the cell and the move target of task, which may be nil.
@@ -229,9 +231,9 @@ func (f *fleet) countTask(task *ledgerpb.Task, sign int64) {
 		return
 	}
 	if sign < 0 {
-		cell.slowedIDs.Remove(task.Id)
+		cell.slowed.removeTask(task.Id)
 	} else if isSlowed(task) {
-		cell.slowedIDs.Add(task.Id)
+		cell.slowed.addTask(task)
 	}
 }
 

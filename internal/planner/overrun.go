@@ -74,9 +74,15 @@ func (p *Planner) mustAwaitFill(task *ledgerpb.Task) bool {
 
 // resumeOverruns gives the load that a fill of the cell has left to its overrunning jobs whose reservations are over.
 func (p *Planner) resumeOverruns(now int64, cell *cellEntry) {
-	for _, id := range slices.Clone(cell.slowedIDs) {
+	var ids []uint64
+	for _, entry := range cell.slowed {
+		if entry.isOverrunning {
+			ids = append(ids, entry.id)
+		}
+	}
+	for _, id := range ids {
 		old := p.state.Task(id)
-		if !ledger.IsOverrunning(old) || old.Move != nil || lifecycle.GetReservationEnd(old) > now {
+		if old.Move != nil || lifecycle.GetReservationEnd(old) > now {
 			continue
 		}
 		task := lifecycle.CopyTask(old)

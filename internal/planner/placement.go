@@ -49,10 +49,18 @@ func (s *search) searchCells(preferredCells []string) {
 		return
 	}
 	isForNow := s.demand.LatestStart == s.now
-	fleet.sampleCells(s.now, s.task, probeCount, isForNow, s.probeCell)
+	fleet.sampleCells(s.now, s.task, s.getProbeCount(isForNow), isForNow, s.probeCell)
 	if isUnconstrained {
 		fleet.placementBatch = placementBatch{cell: s.best, time: s.now}
 	}
+}
+
+// getProbeCount returns how many cells a search tries. In a long backlog, cells offer their free load to the waiters at once, so a search finds little.
+func (s *search) getProbeCount(isForNow bool) int {
+	if isForNow && !s.planner.isBacklogShort() && s.task.StartedAt == 0 && s.task.Spec.Priority != umbrav1.Priority_PRIORITY_CRITICAL {
+		return backlogProbeCount
+	}
+	return probeCount
 }
 
 // probeCell tries the cell, and reports whether no other can be better.

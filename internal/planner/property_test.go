@@ -144,7 +144,11 @@ func describeIndexes(p *Planner) string {
 	var lines []string
 	for _, name := range p.fleet.cells.List() {
 		cell := p.fleet.cells.Get(name)
-		lines = append(lines, fmt.Sprint("cell ", name, cell.slowedIDs, cell.criticalPower))
+		var slowedIDs []uint64
+		for _, entry := range cell.slowed {
+			slowedIDs = append(slowedIDs, entry.id)
+		}
+		lines = append(lines, fmt.Sprint("cell ", name, slowedIDs, cell.criticalPower))
 	}
 	for _, name := range p.tenants.byName.List() {
 		owner := p.tenants.byName.Get(name)

@@ -8,14 +8,25 @@ import (
 
 // addReservation subtracts segments from supply, which may be nil, multiplied by sign.
 func addReservation(supply *fluid.Supply, segments []*ledgerpb.Segment, sign int64) {
-	if supply == nil {
+	if supply == nil || len(segments) == 0 {
 		return
 	}
-	for _, segment := range segments {
-		power, tolerance := sign*toWatts(segment.Power), (segment.End-segment.Start)/supplyPrecisionDivisor
-		supply.AddChange(roundDown(segment.Start, tolerance), -power)
-		supply.AddChange(-roundDown(-segment.End, tolerance), power)
+	// The changes are rounded to a part of the profile's length, and those that then coincide are one update.
+	tolerance := (segments[len(segments)-1].End - segments[0].Start) / supplyPrecisionDivisor
+	changeTime, change := roundDown(segments[0].Start, tolerance), int64(0)
+	addChange := func(time, power int64) {
+		if time > changeTime {
+			supply.AddChange(changeTime, change)
+			changeTime, change = time, 0
+		}
+		change += power
 	}
+	for _, segment := range segments {
+		power := sign * toWatts(segment.Power)
+		addChange(roundDown(segment.Start, tolerance), -power)
+		addChange(-roundDown(-segment.End, tolerance), power)
+	}
+	supply.AddChange(changeTime, change)
 }
 
 // supplyChange is a step of a limit.

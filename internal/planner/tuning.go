@@ -62,6 +62,8 @@ const (
 const (
 	// probeCount bounds the cells that one search tries. A pool of at most that many is searched exhaustively.
 	probeCount = 32
+	// backlogProbeCount replaces it for load that is free now, in a long backlog; see journal/full-fleet-speed.md.
+	backlogProbeCount = 8
 	// freeWindow is for how long a load must be free to count in a cell's rank.
 	freeWindow = 1_000
 	// Best fit applies while large tasks request minLargePercent of the live power, and to cells with fewer than maxPackedTasks.

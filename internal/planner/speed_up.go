@@ -1,0 +1,124 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kobalt-orbital/umbra/internal/ledger"
+	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
+	"github.com/kobalt-orbital/umbra/internal/planner/lifecycle"
+)
+
+// slowedTask is a started task with less than full power or too short a profile.
+// It holds enough for most visits of its cell to skip it without reading its record.
+type slowedTask struct {
+	id uint64
+	// Before checkAt, the task is worth a new profile only if neededPower is free.
+	checkAt, neededPower     int64
+	isCovered, isOverrunning bool
+}
+
+// slowedTasks is in ascending order of id.
+type slowedTasks []slowedTask
+
+func (s slowedTasks) findIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(s, id, func(entry slowedTask, id uint64) int { return cmp.Compare(entry.id, id) })
+}
+
+func (s *slowedTasks) addTask(task *ledgerpb.Task) {
+	entry := slowedTask{id: task.Id, isCovered: lifecycle.ComputeUncoveredWork(task) == 0, isOverrunning: ledger.IsOverrunning(task)}
+	if entry.isCovered {
+		entry.readProfile(task.WorkTime, task)
+	}
+	index, _ := s.findIndex(task.Id)
+	*s = slices.Insert(*s, index, entry)
+}
+
+func (s *slowedTasks) removeTask(id uint64) {
+	if index, found := s.findIndex(id); found {
+		*s = slices.Delete(*s, index, index+1)
+	}
+}
+
+// readProfile sets checkAt and neededPower for the part of a covering profile that holds at now.
+func (e *slowedTask) readProfile(now int64, task *ledgerpb.Task) {
+	spec, power := task.Spec, int64(0)
+	e.checkAt, e.neededPower = Never, Never
+	// lostTime is by how much the job would finish earlier at full power.
+	lostTime := lifecycle.GetReservationEnd(task) - now - ledger.SumWork(task.Reservation, now, Never)/spec.Power
+	if lostTime < minSpeedup-lifecycle.ProfilePadding {
+		return
+	}
+	for _, segment := range task.Reservation {
+		if now < segment.Start {
+			e.checkAt = segment.Start
+			break
+		} else if now < segment.End {
+			e.checkAt, power = segment.End, segment.Power
+			break
+		}
+	}
+	if power < spec.Power {
+		e.neededPower = max(spec.MinPower-power, spec.Power/8)
+	}
+}
+
+// speedUpTasks gives free load to the cell's throttled, suspended and uncovered tasks.
+// It returns false if it has stopped at maxChangesPerPass.
+func (p *Planner) speedUpTasks(now int64, cell *cellEntry) bool {
+	freePower, changeCount := cell.Timeline.At(now).Free().Power, 0
+	for index := 0; index < len(cell.slowed); index++ {
+		entry := &cell.slowed[index]
+		if entry.isCovered && now >= entry.checkAt {
+			entry.readProfile(now, p.state.Task(entry.id))
+		}
+		if entry.isOverrunning || entry.isCovered && freePower < entry.neededPower {
+			continue
+		}
+		id := entry.id
+		if !p.speedUpTask(now, cell, p.state.Task(id), entry.isCovered) {
+			// What is free now does not last, so an early attempt needs more.
+			entry.neededPower = max(entry.neededPower, freePower+freePower/2)
+			entry.checkAt = min(entry.checkAt, now+minRetryDelay)
+			continue
+		}
+		changeCount++
+		if changeCount == maxChangesPerPass {
+			return false
+		}
+		freePower = cell.Timeline.At(now).Free().Power
+		if _, isStillSlowed := cell.slowed.findIndex(id); !isStillSlowed {
+			index--
+		}
+	}
+	return true
+}
+
+// speedUpTask commits a profile that covers the task or finishes it earlier, and reports whether it has.
+func (p *Planner) speedUpTask(now int64, cell *cellEntry, old *ledgerpb.Task, isCovered bool) bool {
+	if old.Move != nil || lifecycle.ComputeRemainingWork(now, old) == 0 {
+		return false
+	}
+	demand := p.newCellDemand(now, old, cell)
+	if isCovered {
+		demand.End = min(demand.End, lifecycle.GetReservationEnd(old)-minSpeedup)
+	} else if _, isBlocked := p.checkQuota(old, p.getTenant(old.Tenant)); isBlocked {
+		return false
+	}
+	profile, found := p.fitProfile(now, old, cell, &demand)
+	if !found {
+		return false
+	}
+	task := lifecycle.CopyTask(old)
+	lifecycle.ReplaceProfile(now, task, profile)
+	// A profile that only finishes earlier keeps the decision, until no change is left to report.
+	if isAsRequested := isAsRequested(now, task, profile); isAsRequested || !isCovered {
+		lifecycle.DecideTask(now, task, p.findBlockingCause(now, old, cell, isAsRequested))
+	}
+	return p.committer.CommitTasks(now, task) == nil
+}
+
+// mayBeFaster reports whether free load could still help one of the tasks.
+func (s slowedTasks) mayBeFaster() bool {
+	return slices.ContainsFunc(s, func(entry slowedTask) bool { return !entry.isCovered || entry.checkAt != Never })
+}
