@@ -52,13 +52,6 @@ func (p *Planner) mustAvoid(now int64, task *ledgerpb.Task, cell *cellEntry) boo
 		!p.isBacklogShort() && p.fleet.isMismatch(task.Spec, cell) && !cell.hasFreePart(now, idleLoadDivisor)
 }
 
-// isHeldForStandard reports whether the cell's free load must accumulate for the standard tasks that wait. Otherwise
-// small batch tasks would take each piece first. It is never true of a cell with much free load, which those tasks evidently cannot use.
-func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
-	getWaiterPercent := func(p *pool) int { return 100 * p.queues.countThrough(tierExcess) / len(p.members) }
-	return getWaiterPercent(f.all)+getWaiterPercent(cell.platform) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
-}
-
 // hasFreePart reports whether at least 1/divisor of the cell's power and heat limits is free.
 func (c *cellEntry) hasFreePart(now, divisor int64) bool {
 	step := &c.Timeline.Steps(now)[0]

@@ -18,7 +18,10 @@ type poolPlan struct {
 	supply  *fluid.Supply
 	queues  [queuedTierCount]fluid.Queue
 	inflows [queuedTierCount]fluid.Inflow
-	starts  startRates
+	// standardDemand sums the waiters above tierBatch that have no reservation, selected or not.
+	standardDemand fluid.Amount
+	urgency        urgency
+	starts         startRates
 }
 
 // estimate is when a task without a reservation is expected to start. That is Never if the plan does not select it.
@@ -105,19 +108,31 @@ func (p *pool) findStart(query *planQuery, level tier, request fluid.Amount, pos
 	} else {
 		ahead = plan.queues[level].SumThrough(query.rank)
 	}
-	if wait := plan.starts.estimateWait(query.now, level, getSizeClass(query.spec.MinPower), ahead.Power*blockingPercent/100+request.Power); wait <= min(maxMeasuredWait, query.latest-query.now) {
+	wait := plan.starts.estimateWait(query.now, level, getSizeClass(query.spec.MinPower), ahead.Power*blockingPercent/100+request.Power)
+	if wait <= min(maxMeasuredWait, query.latest-query.now) && (level < tierBatch || p.getUrgentPercent(query.now) <= holdWaiterPercent) {
 		return query.now + wait
 	}
-	for higher := range level {
-		ahead = ahead.Plus(plan.queues[higher].Sum())
-		plan.inflows[higher].Advance(query.now)
+	firstHigher := tierUrgent
+	if level >= tierBatch {
+		ahead, firstHigher = ahead.Plus(plan.standardDemand), tierBatch
 	}
-	start, found := p.getSupply(query.now).FindStart(query.latest, ahead.Plus(request), func(wait int64) fluid.Amount {
-		var inflow fluid.Amount
-		for higher := range level {
-			inflow = inflow.Plus(plan.inflows[higher].Predict(wait))
+	for higher := firstHigher; higher < level; higher++ {
+		ahead = ahead.Plus(plan.queues[higher].Sum())
+	}
+	return p.findSupplyStart(query.now, query.latest, level, ahead.Plus(request))
+}
+
+// findSupplyStart returns when all of demand has started, while the arrivals of the tiers above level overtake it. That is Never if it is after latest.
+func (p *pool) findSupplyStart(now, latest int64, level tier, demand fluid.Amount) int64 {
+	inflows := p.plan.inflows[:level]
+	for index := range inflows {
+		inflows[index].Advance(now)
+	}
+	start, found := p.getSupply(now).FindStart(latest, demand, func(wait int64) (sum fluid.Amount) {
+		for index := range inflows {
+			sum = sum.Plus(inflows[index].Predict(wait))
 		}
-		return inflow
+		return sum
 	})
 	if !found {
 		return Never

@@ -118,3 +118,15 @@ func TestBatchTasksLeaveSmallPiecesToAStandardTaskUntilItLeaves(t *testing.T) {
 	s.advance(maxVisitDelay)
 	expectEqual(t, "batch task has started", s.tasks["batch"].StartedAt != 0, true)
 }
+
+func TestBatchTasksThatWouldExpireOvertakeStandardTasksWithTime(t *testing.T) {
+	s := newTestShard(t, 1, 1)
+	s.submit("first", 1800, 10*second, 11*second)
+	s.submitMany("standard", 100, 300, 10*second, hour)
+	s.submitMany("batch", 12, 300, 10*second, 90*second, asBatch)
+
+	s.advance(4 * minute)
+	for requestID := range s.tasks {
+		s.expectStatus(requestID, pb.Status_STATUS_SUCCEEDED)
+	}
+}

@@ -25,10 +25,14 @@ type fill struct {
 	// free is the load that is free now, less headroom.
 	free, headroom         timeline.Load
 	changeCount, missCount int
+	// A pass takes the waiters up to maxRank, and sets hasSkipped if it meets a later one.
+	maxRank    int64
+	hasSkipped bool
 }
 
-// fillCell starts waiters on the cell while they fit, row by row of the queues. It examines a bounded number
-// of waiters beyond those that it starts or demotes. It returns false if it has stopped at maxChangesPerPass.
+// fillCell starts waiters on the cell while they fit, row by row of the queues: first the urgent ones, and then any.
+// It examines a bounded number of waiters beyond those that it starts or demotes.
+// It returns false if it has stopped at maxChangesPerPass.
 func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 	shared, pinned := &p.fleet.all.queues, &cell.platform.queues
 	if cell.isCordoned || !shared.hasWaiters() && !pinned.hasWaiters() {
@@ -36,11 +40,25 @@ func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 	}
 	f := fill{planner: p, now: now, cell: cell, headroom: cell.cut.predictFall(now, minRampLookahead)}
 	f.updateFreeLoad()
-	for row := range shared.rows {
-		if (shared.occupied[row]|pinned.occupied[row])&f.getColumnMask() == 0 {
+	f.maxRank = p.fleet.all.getUrgency(now).horizon
+	if shared.standardCount+pinned.standardCount == shared.count+pinned.count {
+		f.maxRank = Never
+	}
+	if !f.fillFromRows() {
+		return false
+	}
+	f.maxRank = Never
+	return !f.hasSkipped || f.fillFromRows()
+}
+
+// fillFromRows returns false if it has stopped at maxChangesPerPass.
+func (f *fill) fillFromRows() bool {
+	fleet := &f.planner.fleet
+	for row, occupied := range fleet.all.queues.occupied {
+		if (occupied|f.cell.platform.queues.occupied[row])&f.getColumnMask() == 0 {
 			continue
 		}
-		if row >= 2*int(tierBatch) && p.fleet.isHeldForStandard(now, cell) {
+		if row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
 			break
 		}
 		if !f.fillFromRow(row) {
@@ -108,6 +126,10 @@ func (f *fill) isWithinFreeLoad(w *waiter) bool {
 func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 	for ; cursor.entry != nil && cursor.missCount < maxMissesPerQueue; cursor.entry = cursor.entry.next {
 		w := cursor.entry.waiter
+		if w.rank > f.maxRank && w.tier != tierUrgent {
+			f.hasSkipped = true
+			return false
+		}
 		if !f.isWithinFreeLoad(w) {
 			cursor.missCount++
 			continue

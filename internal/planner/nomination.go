@@ -98,7 +98,7 @@ func (p *Planner) nominatePlacement(now int64, task *ledgerpb.Task, owner *tenan
 	rank := p.classifyTask(task, owner)
 	hasPrecedence := rank == classCritical || p.isBelowFairShare(owner)
 	isUrgent := now >= p.computeReservationTime(task, rank.getTier())
-	isEntitled := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || rank >= classExcess && p.fleet.all.queues.countThrough(tierExcess) < entitledBacklogFactor*p.getShortBacklog())
+	isEntitled := hasPrecedence || task.StartedAt != 0 || isUrgent && (start.isSelected() || p.isBacklogShortFor(rank))
 	if !isEntitled && !p.isBacklogShort() {
 		return search.nominateWait(start)
 	}
@@ -139,12 +139,12 @@ func (p *Planner) considerPreemption(s *search, rank class, hasPrecedence, isUrg
 	if plan := p.reclaimOverruns(s.now, task, Never); plan != nil {
 		return plan
 	}
-	isInterrupted := task.StartedAt != 0
-	if !hasPrecedence && (!isUrgent || !isInterrupted && (rank < classExcess || getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses)) {
+	isInterrupted, isSmall := task.StartedAt != 0, getSizeClass(task.Spec.Power) < p.fleet.getLargeSizeClass()-preemptingSizeClasses
+	if !hasPrecedence && (!isUrgent || !isInterrupted && (isSmall || rank < classExcess && !p.isBacklogShortFor(rank))) {
 		return nil
 	}
 	plan := p.findPreemptionPlan(s.now, task, s.now, rank, preemptByDelay)
-	if plan == nil && isUrgent && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
+	if plan == nil && isUrgent && (rank >= classExcess || isInterrupted) && getSizeClass(task.Spec.Power) > p.fleet.getLargeSizeClass() && p.computeRelocatablePower(s.now, task) > 0 {
 		plan = p.findPreemptionPlan(s.now, task, s.now, rank, preemptByRelocation)
 	}
 	if plan == nil && isUrgent && (hasPrecedence || isInterrupted) {

@@ -59,8 +59,9 @@ func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t !=
 // waitQueues holds a pool's waiters. Each tier has a row for the waiters that the plan has selected, and then
 // one for the others. A row has a queue for each size and heat class, so a fill skips those that cannot fit unseen.
 type waitQueues struct {
-	count      int
-	tierCounts [queuedTierCount]int
+	count int
+	// standardCount counts the waiters above tierBatch.
+	standardCount int
 	// occupied has a bit for each queue of a row that is not empty.
 	occupied [2 * queuedTierCount]uint64
 	rows     [2 * queuedTierCount]*[sizeClassCount * heatClassCount]waiterList
@@ -74,14 +75,6 @@ type poolEntry struct {
 }
 
 func (q *waitQueues) hasWaiters() bool { return q.count > 0 }
-
-// countThrough returns the number of waiters in the given tier and the higher ones.
-func (q *waitQueues) countThrough(level tier) (count int) {
-	for _, tierCount := range q.tierCounts[:level+1] {
-		count += tierCount
-	}
-	return count
-}
 
 func (w *waiter) getRow() int {
 	if w.isSelected {
@@ -98,7 +91,9 @@ func (q *waitQueues) add(entry *listEntry, w *waiter) {
 	q.rows[row][w.column].insert(entry, w, w.rank)
 	q.occupied[row] |= 1 << w.column
 	q.count++
-	q.tierCounts[w.tier]++
+	if w.tier < tierBatch {
+		q.standardCount++
+	}
 }
 
 func (q *waitQueues) remove(entry *listEntry) {
@@ -108,7 +103,9 @@ func (q *waitQueues) remove(entry *listEntry) {
 		q.occupied[row] &^= 1 << column
 	}
 	q.count--
-	q.tierCounts[entry.waiter.tier]--
+	if entry.waiter.tier < tierBatch {
+		q.standardCount--
+	}
 }
 
 // computeRank returns the task's key in the queues of its tier: the least slack first.
@@ -152,6 +149,7 @@ func (f *fleet) enqueueWaiter(w *waiter, spec *ledgerpb.Spec) {
 		pool.queues.add(&w.entries[index].listEntry, w)
 	}
 	f.addToPlans(w)
+	f.countStandardDemand(w, w.request)
 }
 
 func (f *fleet) dequeueWaiter(w *waiter) {
@@ -159,6 +157,7 @@ func (f *fleet) dequeueWaiter(w *waiter) {
 		return
 	}
 	f.removeFromPlans(w)
+	f.countStandardDemand(w, fluid.Amount{}.Minus(w.request))
 	for index := range w.entries {
 		w.entries[index].pool.queues.remove(&w.entries[index].listEntry)
 	}

@@ -33,8 +33,8 @@ const (
 	// An earlier reservation would take the near future from more urgent tasks. A cell must drain for a large task.
 	reservationLeadPercent = 10
 	largeLeadPercent       = 80
-	// An urgent standard task that the plan has not selected reserves too, while fewer
-	// than entitledBacklogFactor short backlogs of standard tasks wait.
+	// An urgent standard task that the plan has not selected reserves too, while fewer than entitledBacklogFactor
+	// short backlogs of standard tasks wait. A batch task does so while the fleet holds no load for those.
 	entitledBacklogFactor = 2
 	// maxTasksForAdvanceReservation on a cell end its advance reservations, which leaves slots for tasks that start now.
 	maxTasksForAdvanceReservation = ledger.MaxTasksPerCell * 3 / 4
@@ -52,10 +52,14 @@ const (
 	// of a cell goes to critical tasks while others have capacity. A 35% cut spares both.
 	maxCriticalPercent     = 60
 	maxCriticalCellPercent = 55
-	// While more than holdWaiterPercent standard tasks wait for each 100 cells, a
+	// While more than holdWaiterPercent urgent standard tasks wait for each 100 cells, a
 	// batch task takes only a cell that has 1/heldLoadDivisor of its limit free.
-	holdWaiterPercent = 10
+	holdWaiterPercent = 5
 	heldLoadDivisor   = 4
+	// Such a task is urgent if its latest start is at most urgencyMargin after the
+	// start of the last standard waiter. That is estimated again after urgencyInterval.
+	urgencyMargin   = 3_000
+	urgencyInterval = 250
 )
 
 // The search for a cell: journal/planner-cost.md and journal/weak-workloads.md.

@@ -1,0 +1,73 @@
+package planner
+
+import (
+	"github.com/kobalt-orbital/umbra/internal/planner/fluid"
+	"github.com/kobalt-orbital/umbra/internal/timeline"
+)
+
+// A standard task often needs more load than one exit frees. If small batch tasks took each
+// piece first, it would never start. So while standard tasks are urgent, cells let their free load accumulate.
+
+// countStandardDemand adds request to the standardDemand of the pools of the waiter, which is queued.
+func (f *fleet) countStandardDemand(w *waiter, request fluid.Amount) {
+	if w.tier >= tierBatch || w.reservedCell != nil {
+		return
+	}
+	f.all.plan.standardDemand = f.all.plan.standardDemand.Plus(request)
+	for index := range w.entries {
+		if pool, count := w.entries[index].pool, int64(len(w.entries)); pool != f.all {
+			pool.plan.standardDemand = pool.plan.standardDemand.Plus(fluid.Amount{Power: request.Power / count, Work: request.Work / count})
+		}
+	}
+}
+
+// urgency divides a pool's waiters into the urgent ones, and those that could still start after all standard work.
+// A batch task that would otherwise expire goes before a standard task that has the time, so the backlog keeps what can wait.
+type urgency struct {
+	// horizon is the highest rank of an urgent waiter. It is Never if standard work alone fills the pool.
+	horizon, expiresAt int64
+	// urgent is the part of total, the watts of the selected standard waiters, that is urgent.
+	urgent, total int64
+}
+
+func (p *pool) getUrgency(now int64) *urgency {
+	plan := &p.plan
+	if now < plan.urgency.expiresAt {
+		return &plan.urgency
+	}
+	result := urgency{horizon: Never, expiresAt: now + urgencyInterval}
+	if start := p.findSupplyStart(now, now+maxPlanHorizon, tierBatch, plan.standardDemand.Plus(fluid.Amount{Power: 1, Work: 1})); start != Never {
+		result.horizon = start + urgencyMargin
+	}
+	for level := tierStandard; level < tierBatch; level++ {
+		result.urgent += plan.queues[level].SumThrough(result.horizon).Power
+		result.total += plan.queues[level].Sum().Power
+	}
+	plan.urgency = result
+	return &plan.urgency
+}
+
+// getUrgentPercent returns about how many urgent standard tasks wait for each 100 cells of the pool.
+func (p *pool) getUrgentPercent(now int64) int {
+	percent := 100 * p.queues.standardCount / max(1, len(p.members))
+	if percent == 0 {
+		return 0
+	}
+	urgency := p.getUrgency(now)
+	return int(timeline.MulDiv(int64(percent), urgency.urgent+1, urgency.total+1))
+}
+
+// isHeldForStandard reports whether batch tasks may not take the cell's free load.
+// It is never true of a cell with much free load, which the standard tasks evidently cannot use.
+func (f *fleet) isHeldForStandard(now int64, cell *cellEntry) bool {
+	return f.all.getUrgentPercent(now)+cell.platform.getUrgentPercent(now) > holdWaiterPercent && !cell.hasFreePart(now, heldLoadDivisor)
+}
+
+// isBacklogShortFor reports whether so few standard tasks wait that an urgent task of the class rank may search although the plan has not selected it.
+func (p *Planner) isBacklogShortFor(rank class) bool {
+	count := p.fleet.all.queues.standardCount
+	if rank >= classExcess {
+		return count < entitledBacklogFactor*p.getShortBacklog()
+	}
+	return 100*count < holdWaiterPercent*len(p.fleet.all.members)
+}
