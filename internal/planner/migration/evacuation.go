@@ -45,6 +45,12 @@ func (m *Manager) evacuateCell(now int64, cell *ledger.Cell) {
 			return
 		}
 		target, found := m.findEvacuationTarget(now, task, pipeline)
+		if found && !m.lacksHolder[task.Id] && m.mustSendAll(task, target.Cell.Name) {
+			// Its index in the order assumed a delta. It must not take the capacity of a cell that holds another job's.
+			m.lacksHolder[task.Id] = true
+			m.evacuationQueue.Push(cell.Name)
+			return
+		}
 		var displaced []*ledgerpb.Task
 		if !found {
 			target, displaced, found = m.placer.FindOverrunPlacement(now, task)
@@ -68,6 +74,16 @@ func (m *Manager) compareEvacuationOrder(a, b *ledgerpb.Task) int {
 	return cmp.Or(cmp.Compare(b.Spec.Priority, a.Spec.Priority), cmp.Compare(getWorkPerByte(b), getWorkPerByte(a)))
 }
 
+// isHolder reports whether the named cell has a version of the task's state.
+func (m *Manager) isHolder(task *ledgerpb.Task, cellName string) bool {
+	return ledger.HasData(ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), cellName).GetContent())
+}
+
+// mustSendAll reports whether a move to the named cell would send the task's whole state, although another cell has a version.
+func (m *Manager) mustSendAll(task *ledgerpb.Task, cellName string) bool {
+	return ledger.HasData(ledger.FindOffCellCheckpoint(task).GetContent()) && !m.isHolder(task, cellName)
+}
+
 // listReplicaCells returns the other cells with an active replica of the task, those with the newest versions first.
 func (m *Manager) listReplicaCells(task *ledgerpb.Task) (names []string) {
 	object := m.state.Object(task.Id)
@@ -89,16 +105,13 @@ func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline 
 	replicaCells := m.listReplicaCells(task)
 	isUnusable := func(cell *ledger.Cell) bool { return cell.Record.Name == source.Name }
 	isPenalized := func(cell *ledger.Cell) bool { return isUnusable(cell) || m.replicas.IsPenalized(now, cell.Record.Name) }
-	isHolder := func(cell *ledger.Cell) bool {
-		return ledger.HasData(ledger.FindHeldCheckpoint(task, m.state.Object(task.Id), cell.Name).GetContent())
-	}
 	// A receiver that is short of heat would divide its rate among its moves, which only a holder makes up for.
 	isBusy := func(cell *ledger.Cell) bool {
-		return isPenalized(cell) || pipeline.isSaturated(cell.Name) && !isHolder(cell)
+		return isPenalized(cell) || pipeline.isSaturated(cell.Name) && !m.isHolder(task, cell.Name)
 	}
 	// A target on the source's platform makes the backplane carry the further copies too.
 	isOnSourcePlatform := func(cell *ledger.Cell) bool {
-		return isBusy(cell) || cell.Record.Platform == source.Platform && !(m.mayShortenChain(task, cell.Name) && isHolder(cell))
+		return isBusy(cell) || cell.Record.Platform == source.Platform && !(m.mayShortenChain(task, cell.Name) && m.isHolder(task, cell.Name))
 	}
 
 	remainingWork := max(1, lifecycle.ComputeNewInstanceWork(now, task))

@@ -39,13 +39,15 @@ type Manager struct {
 	isMovePassDue bool
 	// moveRetryTimes holds the tasks whose move recently failed or found no target. It is local to one term of leadership.
 	moveRetryTimes map[uint64]int64
+	// lacksHolder holds the tasks that no cell with a copy could take in their present evacuation. It is local to a term too.
+	lacksHolder map[uint64]bool
 }
 
 // NewManager returns a manager that has observed no record.
 func NewManager(state *ledger.State, committer *commit.Committer, placer Placer, replicas *replication.Manager) *Manager {
 	return &Manager{
 		state: state, committer: committer, placer: placer, replicas: replicas,
-		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{},
+		copyingTaskIDs: map[string]ledger.IDSet{}, moveRetryTimes: map[uint64]int64{}, lacksHolder: map[uint64]bool{},
 	}
 }
 
@@ -57,6 +59,9 @@ func (m *Manager) Observe(change *ledger.Change) {
 	for _, task := range change.Tasks {
 		if task.New.GetMove() != nil || task.Old.GetMove() != nil {
 			m.observeMove(task.Old, task.New)
+		}
+		if len(m.lacksHolder) > 0 && task.Old != nil && task.New.GetCell() != task.Old.Cell {
+			delete(m.lacksHolder, task.Old.Id)
 		}
 		if task.New == nil && task.Old != nil {
 			delete(m.moveRetryTimes, task.Old.Id)
@@ -81,8 +86,11 @@ func (m *Manager) observeCell(old, cell *ledgerpb.Cell) {
 	m.isMovePassDue = true
 }
 
-// BecomeLeader forgets the retry times of an earlier term.
-func (m *Manager) BecomeLeader() { clear(m.moveRetryTimes) }
+// BecomeLeader forgets what was local to an earlier term.
+func (m *Manager) BecomeLeader() {
+	clear(m.moveRetryTimes)
+	clear(m.lacksHolder)
+}
 
 // GetRetryTime returns the time before which the task with the given id does not try to move.
 func (m *Manager) GetRetryTime(id uint64) int64 { return m.moveRetryTimes[id] }

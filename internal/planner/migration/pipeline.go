@@ -84,7 +84,7 @@ func (p Pipeline) IsFullFor(task *ledgerpb.Task) bool {
 }
 
 // EstimateMoveBytes returns the bytes that the source must send to move the task. Before the move
-// has a target, it assumes one that holds the last version that has left the cell.
+// has a target, it assumes one that holds the last version that has left the cell, unless none could take the job.
 func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
 	held := ledger.FindOffCellCheckpoint(task)
 	if chain := task.Move.GetChain(); len(chain) > 0 {
@@ -93,6 +93,8 @@ func (m *Manager) EstimateMoveBytes(task *ledgerpb.Task) int64 {
 		if ledger.FindReplica(object, chain[0]).GetFetching() {
 			held = task.Checkpoint
 		}
+	} else if m.lacksHolder[task.Id] {
+		held = nil
 	}
 	if ledger.HasData(held.GetContent()) {
 		return lifecycle.ComputeDirtyBytes(task.Spec)
