@@ -75,7 +75,9 @@ that the code had when they were written. Packages are below `internal/`, except
 | The receiver asks for chunks | [transfer-protocol](transfer-protocol.md) | `checkpoint` | Current |
 | Bounding the heat of transfers | [transfer-heat](transfer-heat.md) | `agent` | Current |
 | Replicas and fencing | [replicas-and-fencing](replicas-and-fencing.md) | `ledger` | Current |
-| Keeping the source's link full | [evacuation](evacuation.md) | `planner` | Current |
+| Keeping the source's link full | [evacuation](evacuation.md) | `planner` | Partly superseded by [state-first](state-first.md) |
+| One copy, one queue and short pauses | [state-first](state-first.md) | `planner/migration` | Current |
+| Compression, chunking and erasure codes | [fewer-bytes](fewer-bytes.md) | `checkpoint` | Current |
 | The search of 0.1.0, tuned | [tuned-search](tuned-search.md) | `planner` | Lost to the fluid plan |
 | How much goodput is left | [joint-bound](joint-bound.md) | `scenario` | Current |
 | What checkpoint age the fleet can afford | [checkpoint-age](checkpoint-age.md) | `planner` | Current |

@@ -111,7 +111,8 @@ func (m *Manager) findEvacuationTarget(now int64, task *ledgerpb.Task, pipeline 
 	}
 	// A target on the source's platform makes the backplane carry the further copies too.
 	isOnSourcePlatform := func(cell *ledger.Cell) bool {
-		return isBusy(cell) || cell.Record.Platform == source.Platform && !(m.mayShortenChain(task, cell.Name) && m.isHolder(task, cell.Name))
+		needsOnlyDelta := m.mayShortenChain(task, cell.Name) && m.isHolder(task, cell.Name)
+		return isBusy(cell) || cell.Record.Platform == source.Platform && !needsOnlyDelta
 	}
 
 	remainingWork := max(1, lifecycle.ComputeNewInstanceWork(now, task))
