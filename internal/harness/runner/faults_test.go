@@ -113,7 +113,7 @@ func runScenario(t *testing.T, options Options, events []scenario.Event) (*repor
 	directory := filepath.Join(cmp.Or(*outputFlag, t.TempDir()), t.Name())
 	options.ScenarioPath, options.OutputDirectory = filepath.Join(directory, "scenario.jsonl"), directory
 	options.Binary = clustertest.BuildBinary(t)
-	if options.EditSpec == nil { // All jobs are synthetic.
+	if options.OnStart == nil { // Only the run of programs in process mode has one.
 		options.AgentFlags = devcluster.WithoutEngine
 	}
 	options.OnNote = func(at time.Duration, text string) { t.Logf("%6.2f s  %s", at.Seconds(), text) }

@@ -3,12 +3,10 @@ package runner
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
-	osexec "os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -23,7 +21,6 @@ import (
 	"github.com/kobalt-orbital/umbra/client"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
 	"github.com/kobalt-orbital/umbra/internal/driver/exec"
-	"github.com/kobalt-orbital/umbra/internal/driver/gvisor"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox/sandboxtest"
 	"github.com/kobalt-orbital/umbra/internal/harness/devcluster"
 	"github.com/kobalt-orbital/umbra/internal/history"
@@ -37,12 +34,7 @@ const (
 	programStepCount   = 16
 	programStepSeconds = 0.5
 	pythonPath         = "/usr/bin/python3"
-	// compiledProgram is a Go package, and an input of its tasks.
-	compiledProgram = "workers"
 )
-
-// restoreReporter runs a command, and then says whether its shell is in another instance than the one that started it.
-const restoreReporter = `"$@" && if [ "$(umbra job epoch)" != "$UMBRA_EPOCH" ]; then echo restored; fi`
 
 var resumePattern = regexp.MustCompile(`first step [1-9]|restored`)
 
@@ -84,45 +76,24 @@ func listPrograms() (programs []program) {
 			programs = append(programs, program{source.name + "-" + mode.name, source.fileName, env, mode.keepsState})
 		}
 	}
-	// These save nothing by themselves, and SQLite is nearly always within a transaction.
-	for _, fileName := range []string{"pipeline.sh", "threads.py", compiledProgram, "xz.sh", "sqlite.py"} {
-		programs = append(programs, program{strings.Split(fileName, ".")[0] + "-process", fileName, map[string]string{
-			"STEP_COUNT": fmt.Sprint(programStepCount), "STEP_SECONDS": fmt.Sprint(programStepSeconds), "JOURNAL_MODE": "DELETE",
-			"CHECKPOINT_COMMAND": "true", "OPENBLAS_NUM_THREADS": "2", "UMBRA_CHECKPOINTS": "process",
-		}, true})
-	}
-	if findEngineError() != nil {
-		return slices.DeleteFunc(programs, program.needsEngine)
-	}
 	return programs
 }
 
-func (p program) needsEngine() bool { return p.env["UMBRA_CHECKPOINTS"] == "process" }
-
-var findEngineError = sync.OnceValue(func() error {
-	_, _, err := gvisor.Find()
-	return errors.Join(err, osexec.Command(pythonPath, "-c", "import numpy").Run())
-})
-
-func uploadCompiledProgram(ctx context.Context, t *testing.T, operator *client.Client) {
-	path := filepath.Join(t.TempDir(), compiledProgram)
-	require.NoError(t, osexec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", path, "./testdata/programs/"+compiledProgram).Run())
-	content := require.Value(os.ReadFile(path))
-	_, err := operator.UploadArtifact(ctx, programTenant, compiledProgram, bytes.NewReader(content), int64(len(content)), nil)
-	require.NoError(t, err)
-}
-
 func (p program) buildJob(t *testing.T) *umbrav1.ExecJob {
-	command := []string{"/umbra/inputs/" + compiledProgram}
-	if p.fileName != compiledProgram {
-		source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
-		require.NoError(t, err)
-		command = []string{map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)], "-c", string(source)}
-	}
-	if p.needsEngine() {
+	command := p.buildCommand(t, "/umbra/inputs")
+	if p.isInProcessMode() {
 		command = append([]string{"/bin/sh", "-c", restoreReporter, "sh"}, command...)
 	}
 	return &umbrav1.ExecJob{Command: command, Env: p.env}
+}
+
+func (p program) buildCommand(t *testing.T, inputDirectory string) []string {
+	if p.fileName == compiledProgram {
+		return []string{filepath.Join(inputDirectory, compiledProgram)}
+	}
+	source, err := os.ReadFile(filepath.Join("testdata", "programs", p.fileName))
+	require.NoError(t, err)
+	return []string{map[string]string{".sh": "/bin/sh", ".py": pythonPath}[filepath.Ext(p.fileName)], "-c", string(source)}
 }
 
 // programStart starts every program on a cell.
@@ -137,6 +108,15 @@ type programRun struct {
 	starts      []programStart
 	events      []scenario.Event
 	endSeconds  float64
+	// inputDirectory, if set, holds compiledProgram, and selects the programs in process mode in place of the others.
+	inputDirectory string
+}
+
+func (r programRun) listPrograms() []program {
+	if r.inputDirectory != "" {
+		return listProcessPrograms()
+	}
+	return listPrograms()
 }
 
 // programResult is what became of one task of a program.
@@ -154,10 +134,13 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 	shape.ServerCount = r.serverCount
 	events := append(slices.Clone(r.events), &scenario.End{Header: atSecond(r.endSeconds)})
 	jobs, byRequestID, byProgram := map[string]*umbrav1.ExecJob{}, map[string]*programResult{}, map[string][]*programResult{}
-	for _, p := range listPrograms() {
+	for _, p := range r.listPrograms() {
 		for _, start := range r.starts {
 			submit := newCanary(start.at, start.cell, programStepCount*programStepSeconds)
 			submit.Tenant, submit.RequestID, submit.StateBytes = programTenant, p.name+"-"+submit.RequestID, 8<<20
+			if p.isInProcessMode() {
+				submit.DurationSeconds, submit.CheckpointIntervalSeconds = processStepCount*programStepSeconds, processCheckpointSeconds
+			}
 			events = append(events, submit)
 			result := &programResult{requestID: submit.RequestID}
 			jobs[submit.RequestID], byRequestID[submit.RequestID] = p.buildJob(t), result
@@ -166,7 +149,7 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 	}
 	var mutex sync.Mutex
 	report, _ := runScenario(t, Options{
-		Shape: shape, EndsWhenIdle: true,
+		Shape: shape, EndsWhenIdle: true, OnStart: r.uploadCompiledProgram(t),
 		EditSpec: func(key scenario.TaskKey, spec *umbrav1.TaskSpec) {
 			if key.Tenant == programTenant {
 				spec.Driver = &umbrav1.TaskSpec_Exec{Exec: jobs[key.RequestID]}
@@ -176,7 +159,6 @@ func (r programRun) play(t *testing.T) map[string][]*programResult {
 				spec.Inputs = []*umbrav1.Input{{Artifact: compiledProgram}}
 			}
 		},
-		OnStart: func(ctx context.Context, operator *client.Client) { uploadCompiledProgram(ctx, t, operator) },
 		OnRecord: func(record history.Record) {
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -227,7 +209,6 @@ func (r programRun) compareWithUndisturbedRun(t *testing.T) {
 	if _, err := os.Stat(pythonPath); err != nil {
 		t.Skip(err)
 	}
-	t.Run("process mode is included", func(t *testing.T) { sandboxtest.SkipIfUnavailable(t, findEngineError()) })
 	acquireSlot(t, getFaultRunSlots())
 	var undisturbed, disturbed map[string][]*programResult
 	isComplete := t.Run("undisturbed", func(t *testing.T) {
