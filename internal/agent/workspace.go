@@ -194,6 +194,9 @@ func (w *workspace) captureVersion(ctx context.Context, operation *core.Operatio
 			c.agent.Logger.Warn("precapture", "cell", c.name, "id", w.taskID, "error", err)
 		}
 	}
+	if imaging, isImaging := w.instance.(driver.Imaging); isImaging {
+		imaging.PrepareImage()
+	}
 	pausedAt := time.Now()
 	resume := sync.OnceFunc(func() {
 		w.instance.Resume()

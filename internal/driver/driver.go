@@ -148,6 +148,8 @@ type Cooperating interface {
 
 // Imaging is a [Cooperating] instance that may run in process mode.
 type Imaging interface {
+	// PrepareImage shortens the next Pause, by storing memory while the job still runs.
+	PrepareImage()
 	// DescribeImage returns the image that the last Pause left in a consistent state, or nil.
 	// If that Pause could not save one, failure says why.
 	DescribeImage() (image *ledgerpb.Image, failure string)

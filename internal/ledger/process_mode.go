@@ -43,9 +43,9 @@ func GetCheckpointBytes(spec *ledgerpb.Spec) int64 {
 	return spec.StateBytes
 }
 
-// ComputeLastRerunTime returns the last time at which a job can begin its whole duration, and a quarter more, and meet its deadline.
+// ComputeLastRerunTime returns the last time at which a job can begin its whole duration, and half as much again, and meet its deadline.
 func ComputeLastRerunTime(spec *ledgerpb.Spec) int64 {
-	return spec.Deadline - spec.Duration - spec.Duration/4 - rerunMargin
+	return spec.Deadline - spec.Duration - spec.Duration/2 - rerunMargin
 }
 
 // CanRestoreImages reports whether a cell with the engine target, which may be nil, can restore what one with origin has saved.

@@ -32,7 +32,9 @@ const (
 	pagesDirectoryName   = "pages"
 	manifestFileName     = "manifest.json"
 	imageFormatVersion   = 1
-	pagePipeBytes        = 1 << 20
+	// A job whose memory has grown by less than minGrowthBytes has its new pages written during its pause.
+	minGrowthBytes = 128 << 20
+	pagePipeBytes  = 1 << 20
 )
 
 // errImageRejected marks an image that this host cannot restore.
@@ -56,6 +58,8 @@ type image struct {
 	manifest  imageManifest
 	pages     *pagestore.Store
 	maxBytes  int64
+	// memoryBytes is the size of the job's memory at the last call of storeRunningPages.
+	memoryBytes int64
 	// isRestored is set if the instance began with an image.
 	isRestored bool
 }
@@ -151,6 +155,31 @@ func (e *engine) checkManifest(manifest imageManifest) error {
 		}
 	}
 	return nil
+}
+
+// storeRunningPages stores the memory of a running job, if it has grown much. That is no image, but the next
+// save finds most of its pages stored, and so does not wait for the disk. A failure only makes that save slower.
+func (i *image) storeRunningPages(running *sandbox.Sandbox) {
+	memory, err := running.OpenMemory()
+	if err != nil {
+		return
+	}
+	defer memory.Close()
+	var extents []io.Reader
+	previousBytes := i.memoryBytes
+	i.memoryBytes = 0
+	for end := int64(0); ; {
+		start, startErr := memory.Seek(end, unix.SEEK_DATA)
+		end, err = memory.Seek(start, unix.SEEK_HOLE)
+		if startErr != nil || err != nil {
+			break
+		}
+		extents = append(extents, io.NewSectionReader(memory, start, end-start))
+		i.memoryBytes += end - start
+	}
+	if i.memoryBytes >= previousBytes+minGrowthBytes {
+		_ = i.pages.Update(io.MultiReader(extents...), i.maxBytes)
+	}
 }
 
 // save replaces the image with one of paused. After an error the directory holds no valid image.

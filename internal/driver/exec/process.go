@@ -22,7 +22,8 @@ const (
 	maxSaveAttempts = 3
 	saveRetryDelay  = 100 * time.Millisecond
 	// A job for which the engine works more than one part in overheadDivisor of its run time is slowed by it.
-	overheadDivisor = 10
+	// The engine's timers alone take up to a fifth.
+	overheadDivisor = 3
 )
 
 // processMode is the part of an instance that runs under the engine.
@@ -79,6 +80,13 @@ func (p *processMode) recordShare(share float64) {
 		p.runTime += time.Duration(p.share * float64(now.Sub(p.shareChangedAt)))
 	}
 	p.share, p.shareChangedAt = share, now
+}
+
+// PrepareImage implements [driver.Imaging].
+func (i *instance) PrepareImage() {
+	if i.process != nil && i.sandbox.IsEngineRunning() {
+		i.process.image.storeRunningPages(i.sandbox)
+	}
 }
 
 // saveImage completes a pause, and reports whether the job can resume from the state directory.

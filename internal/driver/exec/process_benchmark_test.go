@@ -82,6 +82,7 @@ func measureImage(b *testing.B, megabytes int) {
 	var storedBytes int64
 	for step, name := range []string{"first", "second"} {
 		j.waitForOutput(fmt.Sprint("step ", step))
+		j.Instance.(driver.Imaging).PrepareImage()
 		pausedAt := time.Now()
 		j.pause()
 		_, err := store.Capture(b.Context(), checkpoint.CaptureRequest{

@@ -371,3 +371,26 @@ func TestJobRunsInItsOwnRootInBothModes(t *testing.T) {
 		restored.requireSuccess()
 	}
 }
+
+func TestLargeMemoryIsStoredBeforeThePause(t *testing.T) {
+	t.Parallel()
+	first := startProcessScript(t, "head -c 140M /dev/urandom > /tmp/data; before=$(cksum < /tmp/data)"+awaitFileScript+`[ "$before" = "$(cksum < /tmp/data)" ]`)
+	first.waitForOutput("waiting")
+	measurePages := func() (byteCount int64) {
+		for _, path := range require.Value(filepath.Glob(filepath.Join(first.StateDirectory, driver.ImageDirectoryName, pagesDirectoryName, "*"))) {
+			byteCount += require.Value(os.Stat(path)).Size()
+		}
+		return byteCount
+	}
+
+	first.Instance.(driver.Imaging).PrepareImage()
+
+	preparedBytes := measurePages()
+	second := first.saveAndStop()
+	if savedBytes := measurePages(); preparedBytes < 140<<20 || savedBytes > preparedBytes+10<<20 {
+		t.Errorf("%d bytes were stored before the pause, and %d after it", preparedBytes, savedBytes)
+	}
+	second.createFile("go")
+	second.startWithEngine()
+	second.requireSuccess()
+}

@@ -78,7 +78,7 @@ func (e *engine) recordExit(processID int, status unix.WaitStatus) *Exit {
 		return nil
 	}
 	if processID == e.launcherID && status == 0 {
-		e.memoryFiles.Store(new(listMemoryFiles(kernelID)))
+		e.memoryFiles.Store(new(listMemoryFiles(getProcDirectory(kernelID) + "/fd/")))
 		e.isRunning = true
 		for _, name := range []string{gvisor.KernelFileName, gvisor.PageMetadataFileName, gvisor.PageFileName} {
 			os.Remove(gvisor.ImagePath + "/" + name)
@@ -147,8 +147,8 @@ func (e *engine) setPaused(isPaused bool) {
 	}
 }
 
-func listMemoryFiles(kernelID int) (paths []string) {
-	directory := getProcDirectory(kernelID) + "/fd/"
+// listMemoryFiles takes the directory of the descriptors of the engine's kernel.
+func listMemoryFiles(directory string) (paths []string) {
 	for _, descriptor := range listNumbers(directory) {
 		if target, _ := os.Readlink(directory + strconv.Itoa(descriptor)); target == gvisor.MemoryFileLink {
 			paths = append(paths, directory+strconv.Itoa(descriptor))
@@ -202,14 +202,27 @@ func (s *Sandbox) IsEngineRunning() bool {
 // getRootPath returns the caller's path to the supervisor's root.
 func (s *Sandbox) getRootPath() string { return getProcDirectory(s.supervisor.Process.Pid) + "/root" }
 
+func (s *Sandbox) locateKernelDescriptors() string {
+	kernelID := parseInteger(readText(s.getRootPath() + gvisor.ProcessIDPath))
+	return s.getRootPath() + getProcDirectory(int(kernelID)) + "/fd/"
+}
+
+// OpenMemory opens the sparse file whose pages are the memory of a job under the engine.
+func (s *Sandbox) OpenMemory() (*os.File, error) {
+	// A restored engine may also hold the empty file that it started with.
+	for _, path := range listMemoryFiles(s.locateKernelDescriptors()) {
+		var status unix.Stat_t
+		if unix.Stat(path, &status) == nil && status.Blocks*sectorBytes > 1<<20 {
+			return os.Open(path)
+		}
+	}
+	return nil, os.ErrNotExist
+}
+
 // ListSystemFiles returns the files of the host's system directories that the job has open or mapped,
 // after SaveImage. It maps the host's path of each to a path of the very inode, which may have been replaced since.
 func (s *Sandbox) ListSystemFiles() (map[string]string, error) {
-	kernelID, err := os.ReadFile(s.getRootPath() + gvisor.ProcessIDPath)
-	if err != nil {
-		return nil, err
-	}
-	directory := s.getRootPath() + getProcDirectory(int(parseInteger(string(kernelID)))) + "/fd/"
+	directory := s.locateKernelDescriptors()
 	descriptors, err := os.ReadDir(directory)
 	entries, listErr := listRootEntries(s.spec)
 	files := map[string]string{}
