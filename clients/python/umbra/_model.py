@@ -179,6 +179,8 @@ class Window:
     start: datetime | None
     end: datetime | None
     is_reserved: bool
+    is_unlikely: bool = False
+    """The task is not expected to get capacity in time, and this is the last window that meets its deadline."""
 
 
 @dataclass(frozen=True)
@@ -207,7 +209,10 @@ class Decision:
                 available=float(reason.get("available", 0)),
             ),
             window=Window(
-                parse_time(window.get("start")), parse_time(window.get("end")), window.get("reserved", False)
+                start=parse_time(window.get("start")),
+                end=parse_time(window.get("end")),
+                is_reserved=window.get("reserved", False),
+                is_unlikely=window.get("unlikely", False),
             ),
             message=message,
         )

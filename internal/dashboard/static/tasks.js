@@ -14,7 +14,7 @@ export const createCellLink = (name) => name && createLink({ cell: name, task: "
 export const createCloseLink = () => createLink({ cell: "", task: "", tenant: "" }, "Close");
 
 export const describeRequest = ({ spec = {} }) => `${formatWatts(spec.powerWatts)} for ${formatSeconds(spec.duration)}`;
-export const describeWindow = ({ window }) => (window?.start ? `${formatDistance(window.start)}, ${window.reserved ? "reserved" : "estimated"}` : "unknown");
+export const describeWindow = ({ window }) => (window?.start ? `${formatDistance(window.start)}, ${window.reserved ? "reserved" : window.unlikely ? "unlikely to run" : "estimated"}` : "unknown");
 export const needsApproval = (task) => task.state === "TASK_STATE_PENDING" && task.decision?.outcome === "OUTCOME_NEEDS_APPROVAL";
 
 export const isStarted = (task) => LIVE_STATES.includes(task.state) && task.state !== "TASK_STATE_PENDING";
