@@ -33,6 +33,7 @@ const (
 var submissionCosts = map[string]int64{
 	umbrav1.TaskService_SubmitTask_FullMethodName:      1,
 	umbrav1.TaskService_SubmitTaskBatch_FullMethodName: assumedBatchRequests,
+	umbrav1.TaskService_SubmitTaskArray_FullMethodName: arrayBatchTasks,
 }
 
 var readCosts = map[string]int64{

@@ -95,6 +95,7 @@ func TestTenantAtItsHistoryLimitGetsNoNewTask(t *testing.T) {
 func TestCallWaitsOnlyForCallsOfItsOwnAccountAndKind(t *testing.T) {
 	for method, maxCallCount := range map[string]int{
 		umbrav1.TaskService_ListTasks_FullMethodName: 4, umbrav1.TaskService_PlanTask_FullMethodName: 16, umbrav1.TaskService_SubmitTask_FullMethodName: maxSubmissions / 2,
+		umbrav1.TaskService_SubmitTaskArray_FullMethodName: (maxSubmissions/2 + arrayBatchTasks - 1) / arrayBatchTasks,
 	} {
 		calls := newCallAdmission()
 		cancelled, cancel := context.WithCancel(t.Context())
