@@ -95,7 +95,7 @@ func (c *Client) uploadContent(ctx context.Context, create *umbrav1.CreateArtifa
 }
 
 // DownloadArtifact writes an artifact to path, which appears only once it
-// matches its digest. It continues an earlier download, and waits for one that is in progress.
+// matches its digest. It continues an earlier download, and may overlap another.
 func (c *Client) DownloadArtifact(ctx context.Context, tenant, name, path string, onProgress ProgressFunc) (*umbrav1.Artifact, error) {
 	found, err := umbrav1.NewArtifactServiceClient(c).GetArtifact(ctx, &umbrav1.GetArtifactRequest{Tenant: tenant, Name: name})
 	if err != nil {
@@ -107,12 +107,12 @@ func (c *Client) DownloadArtifact(ctx context.Context, tenant, name, path string
 		return nil, err
 	}
 	defer root.Close()
-	unlock, err := lockDownload(ctx, root, artifact.Sha256)
+	lock, err := lockDownload(root, artifact.Sha256)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
-	file, err := openFileDownload(root, filepath.Base(path), artifact.SizeBytes, artifact.Sha256)
+	defer lock.release()
+	file, err := openFileDownload(lock, filepath.Base(path), artifact.SizeBytes, artifact.Sha256)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ import (
 var errStaleContent = errors.New("the content on disk does not match the digest")
 
 // fileDownload writes one file, which gets its name only once it matches its
-// digest. The caller holds the lock of lockDownload.
+// digest.
 type fileDownload struct {
 	root              *os.Root
 	name, partialName string
@@ -34,8 +34,9 @@ type fileDownload struct {
 }
 
 // openFileDownload continues a partial file, or else takes a file of the right size as a candidate for the content.
-func openFileDownload(root *os.Root, name string, sizeBytes int64, identity ...any) (*fileDownload, error) {
-	d := &fileDownload{root: root, name: name, partialName: formatPartialName(identity...), sizeBytes: sizeBytes}
+func openFileDownload(lock *downloadLock, name string, sizeBytes int64, identity ...any) (*fileDownload, error) {
+	root := lock.root
+	d := &fileDownload{root: root, name: name, partialName: lock.choosePartialName(identity...), sizeBytes: sizeBytes}
 	if partial, err := root.Stat(d.partialName); err == nil {
 		if partial.Size() > sizeBytes {
 			return d, d.reset()

@@ -37,7 +37,7 @@ func (c *Client) listFiles(ctx context.Context, request *umbrav1.ListOutputsRequ
 // DownloadOutputs writes outputs, which are from ListOutputs, below directory.
 // A file appears only once it matches its digest. A later call transfers nothing
 // for a file that still does, and continues a partial one. Calls for the same
-// task and directory take turns, also across processes.
+// task and directory may overlap, also across processes.
 func (c *Client) DownloadOutputs(ctx context.Context, tenant, requestID string, outputs []*umbrav1.OutputFile, directory string, onProgress ProgressFunc) error {
 	return c.downloadFiles(ctx, tenant, requestID, outputs, directory, &outputDownload{onProgress: onProgress})
 }
@@ -61,14 +61,14 @@ func (c *Client) downloadFiles(ctx context.Context, tenant, requestID string, ou
 		return err
 	}
 	defer root.Close()
-	unlock, err := lockDownload(ctx, root, task.Tenant, task.RequestId)
+	lock, err := lockDownload(root, task.Tenant, task.RequestId)
 	if err != nil {
 		return err
 	}
-	defer unlock()
+	defer lock.release()
 	download.task = task
 	for _, output := range outputs {
-		file, err := openFileDownload(root, output.Name, output.SizeBytes, task.Tenant, task.RequestId, output.Name)
+		file, err := openFileDownload(lock, output.Name, output.SizeBytes, task.Tenant, task.RequestId, output.Name)
 		if err != nil {
 			return err
 		}

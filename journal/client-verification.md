@@ -33,3 +33,9 @@ A removed server's certificate stayed valid for API clients for up to 90 days, a
 One report suffices, since the other servers may be down. A revoked server could list the valid ones in turn, so a report is void when
 more servers list its reporter than its subject. A tie refuses both. A client that reaches only the revoked server cannot learn anything,
 and whoever has a server's disk also has the authority's key. Both cases need a new authority.
+
+## A second download does not wait
+
+The first version made a second download wait for the lock. A download that was suspended then blocked every other one, and a Go program
+that downloaded from its own progress callback deadlocked. In Go and the command line, a download that does not get the lock now writes private
+partial files. It cannot resume, and leaves them behind if it is killed.
