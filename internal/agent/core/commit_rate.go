@@ -32,8 +32,9 @@ func (c *Cell) beginCheckpoint(j *job, purpose Purpose) {
 		return
 	}
 	j.hasBegunCheckpoint, j.hasCommitSlot = true, false
-	j.commit = &commit{purpose: purpose}
+	pending := &commit{purpose: purpose}
 	if purpose == PurposePeriodic {
-		j.commit.level = c.chooseLevel(j)
+		pending.level = c.chooseLevel(j)
 	}
+	j.commit = pending
 }

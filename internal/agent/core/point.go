@@ -21,7 +21,7 @@ const (
 
 // maxPeriodicTransfers bounds the jobs of a cell that take recovery points and are sending one.
 // The others take local points meanwhile, so no version ages in the link's queue.
-const maxPeriodicTransfers = 3
+const maxPeriodicTransfers = 2
 
 // getPeriod returns the time between two periodic versions of the job, of any level.
 func (j *job) getPeriod() int64 {

@@ -20,7 +20,7 @@ const (
 	sharedPoolPercent     = 80
 	guaranteedPoolPercent = 10
 	// Jobs that take recovery points may be charged more. They omit their last copy, and can slow down again.
-	revocablePoolPercent = 100
+	revocablePoolPercent = 90
 	// n equal charges fill shareFactor/(shareFactor + 1) of the pool.
 	shareFactor  = 8
 	shareDamping = 4 * shareFactor
@@ -89,6 +89,9 @@ func (m *Manager) computeReplicaRate(task *ledgerpb.Task, replica *ledgerpb.Repl
 	case task.CheckpointInterval < spec.Duration:
 		// Acknowledgements are rarer than the partner's copies, and send the whole state.
 		return ledger.GetCheckpointBytes(spec) * 1000 / task.CheckpointInterval
+	case !replica.IsPartner && (replica.Verified || replica.Point != nil):
+		// An earlier plan has sent a first copy, which stays charged so that changes of plan cannot overload the link.
+		return ledger.GetCheckpointBytes(spec) * 1000 / spec.Duration
 	}
 	return 0
 }

@@ -273,7 +273,7 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 			return other == replica || other.Retiring
 		})
 		isSurplus := m.state.AreSufficientHolders(listActiveReplicas(&ledgerpb.Object{Replicas: others}, ownCell), ownCell) &&
-			(!replica.Verified || m.state.HasRequiredCopies(others, ""))
+			(!replica.Verified || m.state.HasRequiredCopies(others, "") && m.hasSpareCopy(object, replica))
 		if replica.Cell != ownCell && isSurplus && !replica.IsPartner && !m.isPointNeeded(object, task, replica) {
 			object.Replicas = slices.DeleteFunc(object.Replicas, func(other *ledgerpb.Replica) bool { return other == replica })
 		}
@@ -285,6 +285,18 @@ func (m *Manager) releaseSurplusReplicas(object *ledgerpb.Object, task *ledgerpb
 func (m *Manager) isServedBetterByMove(task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
 	return slices.Equal(task.GetMove().GetChain(), []string{replica.Cell}) &&
 		(replica.Point != nil || m.FindPlatformOf(replica.Cell) == m.FindPlatformOf(task.Cell))
+}
+
+// hasSpareCopy reports whether two other copies remain without the replica, or an operator drains its cell.
+// While most cells are unhealthy one copy may be all that is required, which is too few to release the others.
+func (m *Manager) hasSpareCopy(object *ledgerpb.Object, replica *ledgerpb.Replica) bool {
+	otherCount := 0
+	for _, other := range object.Replicas {
+		if other != replica && m.state.HasCopy(other) {
+			otherCount++
+		}
+	}
+	return otherCount >= ledger.RequiredCopies-1 || m.state.Cell(replica.Cell).Record.Draining
 }
 
 // admitFetches lets the replicas that lack the content fetch it. It reports
