@@ -19,9 +19,9 @@ const (
 	levelLocal
 )
 
-// maxPeriodicTransfers bounds the jobs of a cell that take recovery points and are sending one.
-// The others take local points meanwhile, so no version ages in the link's queue.
-const maxPeriodicTransfers = 2
+// A cell sends one periodic version at a time of the jobs that take recovery points, and one more for each
+// jobsPerTransfer jobs. The others take local points meanwhile, so no version ages in the link's queue.
+const jobsPerTransfer = 40
 
 // getPeriod returns the time between two periodic versions of the job, of any level.
 func (j *job) getPeriod() int64 {
@@ -46,7 +46,7 @@ func (c *Cell) chooseLevel(j *job) level {
 	case j.isCopyDue(ledger.FindOffCellCheckpoint(j.task), j.task.Recovery.PartnerInterval):
 		chosen = levelPartner
 	}
-	if chosen == levelLocal || c.IsPlatformEvacuating() || c.countPeriodicTransfers() >= maxPeriodicTransfers || isAnyFetching(record, c.listReplicas(record, chosen)) {
+	if chosen == levelLocal || c.IsPlatformEvacuating() || c.countPeriodicTransfers() > len(c.jobs.all)/jobsPerTransfer || isAnyFetching(record, c.listReplicas(record, chosen)) {
 		return levelLocal
 	}
 	return chosen

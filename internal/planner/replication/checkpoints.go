@@ -145,6 +145,7 @@ func (m *Manager) prepareReplicas(transaction *ledgerpb.Transaction, object *led
 	if !ledger.HasData(object.Content) {
 		m.addMissingReplicas(transaction.Time, object, task, task.Cell)
 	}
+	m.choosePartner(transaction.Time, object, task)
 }
 
 // retireObject keeps the object of a finished task while it has a result or unsaved logs.

@@ -24,7 +24,7 @@ import (
 const (
 	DefaultCellResetMTBF    = 12 * 3_600_000
 	DefaultCellLossMTBF     = 365 * 24 * 3_600_000
-	DefaultPlatformLossMTBF = 10 * DefaultCellLossMTBF
+	DefaultPlatformLossMTBF = 50 * DefaultCellLossMTBF
 )
 
 const (

@@ -17,6 +17,7 @@ const (
 	maxQuotaTasks     = 1 << 40
 	maxQuotaBytes     = 1 << 60
 	maxRetention      = 10 * MaxDuration
+	maxMTBF           = 200 * 365 * 24 * time.Hour
 	minPolicyDuration = time.Second
 )
 
@@ -64,21 +65,21 @@ func MergePolicy(current *ledgerpb.Policy, update *umbrav1.Policy) (*ledgerpb.Po
 	if update.DefaultQuota != nil {
 		merged.DefaultQuota = c.ConvertQuota("policy.default_quota", "", update.DefaultQuota)
 	}
-	c.mergeDuration("policy.task_retention", update.TaskRetention, &merged.TaskRetention)
-	c.mergeDuration("policy.object_retention", update.ObjectRetention, &merged.ObjectRetention)
-	c.mergeDuration("policy.cell_timeout", update.CellTimeout, &merged.CellTimeout)
-	c.mergeDuration("policy.platform_timeout", update.PlatformTimeout, &merged.PlatformTimeout)
-	c.mergeDuration("policy.cell_reset_mtbf", update.CellResetMtbf, &merged.CellResetMtbf)
-	c.mergeDuration("policy.cell_loss_mtbf", update.CellLossMtbf, &merged.CellLossMtbf)
-	c.mergeDuration("policy.platform_loss_mtbf", update.PlatformLossMtbf, &merged.PlatformLossMtbf)
+	c.mergeDuration("policy.task_retention", update.TaskRetention, &merged.TaskRetention, maxRetention)
+	c.mergeDuration("policy.object_retention", update.ObjectRetention, &merged.ObjectRetention, maxRetention)
+	c.mergeDuration("policy.cell_timeout", update.CellTimeout, &merged.CellTimeout, maxRetention)
+	c.mergeDuration("policy.platform_timeout", update.PlatformTimeout, &merged.PlatformTimeout, maxRetention)
+	c.mergeDuration("policy.cell_reset_mtbf", update.CellResetMtbf, &merged.CellResetMtbf, maxMTBF)
+	c.mergeDuration("policy.cell_loss_mtbf", update.CellLossMtbf, &merged.CellLossMtbf, maxMTBF)
+	c.mergeDuration("policy.platform_loss_mtbf", update.PlatformLossMtbf, &merged.PlatformLossMtbf, maxMTBF)
 	return merged, c.err
 }
 
-func (c *Checker) mergeDuration(field string, duration *durationpb.Duration, destination *int64) {
+func (c *Checker) mergeDuration(field string, duration *durationpb.Duration, destination *int64, limit time.Duration) {
 	if duration == nil {
 		return
 	}
-	*destination = c.ConvertDuration(field, duration, maxRetention)
+	*destination = c.ConvertDuration(field, duration, limit)
 	if *destination != 0 && *destination < minPolicyDuration.Milliseconds() {
 		c.Fail(field, "is %s, expected at least %s, or 0s for the default", duration.AsDuration(), minPolicyDuration)
 	}
