@@ -197,6 +197,9 @@ func (m *Manager) PlanReplicas(now int64, object *ledgerpb.Object, task *ledgerp
 		if !isLost || ownCell != "" {
 			m.releaseSurplusReplicas(object, task, ownCell)
 		}
+	} else {
+		// A job may exit during its move, whose chain may be too short for its result.
+		m.addMissingReplicas(now, object, task, ownCell)
 	}
 	m.sortReplicas(object, ownCell)
 	m.admitPointFetches(object, task)
