@@ -128,6 +128,25 @@ func TestBusyPlannerRationsOptionalRetries(t *testing.T) {
 	}
 }
 
+func TestOptionalRetriesPauseWhileRequestsWait(t *testing.T) {
+	const waiterCount = 200
+	s := newTestShard(t, 1, 1)
+	s.publish("p0-c0", 200)
+	s.submitMany("task", waiterCount, 10, minute, hour)
+	s.now += minute
+	countReads := func(duration int64) int64 {
+		readCount := s.state.ReadCount()
+		s.advance(duration)
+		return s.state.ReadCount() - readCount
+	}
+
+	s.planner.PostponeOptionalWork(s.now)
+
+	if pausedCount, laterCount := countReads(optionalWorkDelay-1), countReads(optionalWorkDelay); pausedCount >= waiterCount/2 || laterCount < waiterCount {
+		t.Errorf("reads = %d during the pause and %d after it, expected few and all of %d waiters", pausedCount, laterCount, waiterCount)
+	}
+}
+
 // BenchmarkFleet plays one shard of the large load tests in virtual time. It reports the share
 // of a core that each kind of call takes, and the 99.99th percentile of the time of a Tick.
 func BenchmarkFleet(b *testing.B) {

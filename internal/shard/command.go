@@ -110,7 +110,11 @@ func (c *Core) tickPlanner() {
 	if hasJustTicked && waitingCount > 0 && waitingCount < minSparseBacklog {
 		return
 	}
-	if now := c.getTime(); now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasCapacity(classReport) {
+	now := c.getTime()
+	if c.queues[classTenant].computeWaitTime(now) >= minBacklogTime {
+		c.planner.PostponeOptionalWork(now)
+	}
+	if now >= c.firstTickTime && c.planner.NextWakeTime() <= now && c.hasCapacity(classReport) {
 		c.hasJustTicked = true
 		c.planner.Tick(now)
 		c.collectChanges()
