@@ -38,8 +38,8 @@ type waiter struct {
 	// reservedCell is the cell of an advance reservation, or nil.
 	reservedCell *cellEntry
 	tier         tier
-	// column selects the queue of its size and heat class.
-	column int8
+	// sizeClass is that of minPower, and selects its queue.
+	sizeClass int8
 	// isSelected tells whether the plan has a start for it.
 	isSelected       bool
 	hasDeadlineCount bool
@@ -98,7 +98,7 @@ func (p *Planner) newWaiter(task *ledgerpb.Task, owner *tenant) *waiter {
 	w := &waiter{
 		id: task.Id, owner: owner, tier: tierUnqueued, rank: computeRank(task), request: computeRequest(task),
 		minPower: minLoad.Power, minHeat: minLoad.Heat, power: spec.Power, heat: spec.Heat, work: computeWaitingWork(task), end: spec.Deadline,
-		column: int8(getSizeClass(minLoad.Power))*heatClassCount + getHeatClass(spec), isSelected: !task.Decision.WindowUnlikely,
+		sizeClass: int8(getSizeClass(minLoad.Power)), isSelected: !task.Decision.WindowUnlikely,
 	}
 	if ledger.HasAdvanceReservation(task) {
 		w.reservedCell, w.end = p.fleet.cells.Get(task.Cell), lifecycle.GetReservationEnd(task)

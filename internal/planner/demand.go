@@ -83,7 +83,7 @@ func (p *Planner) newContinuationDemand(now int64, task *ledgerpb.Task) timeline
 func (p *Planner) newCellDemand(now int64, task *ledgerpb.Task, cell *cellEntry) timeline.Demand {
 	if ledger.IsStarted(task) && task.Cell == cell.name {
 		demand := p.newContinuationDemand(now, task)
-		demand.Headroom = computeHeadroom(now, &demand, cell, false)
+		demand.Headroom = computeHeadroom(now, &demand, cell)
 		return demand
 	}
 	demand := p.newDemand(now, task, lifecycle.ComputeNewInstanceWork(now, task))
@@ -104,7 +104,7 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 		demand.OccupiedFrom = now
 	}
 	if now < cell.cut.headroomExpiry {
-		demand.Headroom = computeHeadroom(now, demand, cell, p.fleet.isLarge(task.Spec))
+		demand.Headroom = computeHeadroom(now, demand, cell)
 	}
 	if cell.ObjectCount() > 0 && 2*task.Spec.Heat < cell.Record.Telemetry.GetHeatLimit() {
 		demand.Headroom.Heat += cell.Record.Telemetry.GetTransferHeat() / transferHeadroomDivisor
@@ -112,11 +112,9 @@ func (p *Planner) adaptDemand(now int64, task *ledgerpb.Task, demand *timeline.D
 }
 
 // computeHeadroom returns the load that a profile for demand leaves free for the rest of a ramp, up to its own end.
-func computeHeadroom(now int64, demand *timeline.Demand, cell *cellEntry, isLargeInstance bool) timeline.Load {
+func computeHeadroom(now int64, demand *timeline.Demand, cell *cellEntry) timeline.Load {
 	lookahead, runTime := int64(rampLookahead), demand.Work/demand.Load.Power
-	if isLargeInstance {
-		lookahead = largeRampLookahead
-	} else if demand.End-now-runTime > yieldingSlackFactor*runTime {
+	if demand.End-now-runTime > yieldingSlackFactor*runTime {
 		lookahead = minRampLookahead
 	}
 	return cell.cut.predictFall(now, min(lookahead, demand.Start-now+runTime+minRampInterval))

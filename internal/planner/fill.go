@@ -55,7 +55,7 @@ func (p *Planner) fillCell(now int64, cell *cellEntry) bool {
 func (f *fill) fillFromRows() bool {
 	fleet := &f.planner.fleet
 	for row, occupied := range fleet.all.queues.occupied {
-		if (occupied|f.cell.platform.queues.occupied[row])&f.getColumnMask() == 0 {
+		if (occupied|f.cell.platform.queues.occupied[row])&f.getSizeClassMask() == 0 {
 			continue
 		}
 		if row >= 2*int(tierBatch) && fleet.isHeldForStandard(f.now, f.cell) {
@@ -70,12 +70,12 @@ func (f *fill) fillFromRows() bool {
 
 func (f *fill) updateFreeLoad() { f.free = f.cell.Timeline.At(f.now).Free().Minus(f.headroom) }
 
-// getColumnMask returns the queues of a row whose size class the free power reaches.
-func (f *fill) getColumnMask() uint64 {
+// getSizeClassMask returns the queues of a row whose size class the free power reaches.
+func (f *fill) getSizeClassMask() uint64 {
 	if f.free.Power <= 0 || f.missCount >= maxMissesPerFill {
 		return 0
 	}
-	return 1<<((getSizeClass(f.free.Power)+1)*heatClassCount) - 1
+	return 1<<(getSizeClass(f.free.Power)+1) - 1
 }
 
 // fillFromRow merges the queues of one row by score. It returns false if it has stopped at maxChangesPerPass.
@@ -83,7 +83,7 @@ func (f *fill) fillFromRow(row int) bool {
 	p := f.planner
 	cursors := p.scratch.cursors[:0]
 	for _, queues := range [...]*waitQueues{&f.cell.platform.queues, &p.fleet.all.queues} {
-		for mask := queues.occupied[row] & f.getColumnMask(); mask != 0; mask &= mask - 1 {
+		for mask := queues.occupied[row] & f.getSizeClassMask(); mask != 0; mask &= mask - 1 {
 			if cursor := (queueCursor{entry: queues.rows[row][bits.TrailingZeros64(mask)].first}); f.seekFittingWaiter(&cursor) {
 				cursors = append(cursors, cursor)
 			}
@@ -122,7 +122,7 @@ func (f *fill) isWithinFreeLoad(w *waiter) bool {
 // seekFittingWaiter moves the cursor to the next waiter whose lowest load is free, and reports whether one is near.
 //
 // Its score is its slack for each unit of power; the lowest starts first. Dividing by power gives a large free load to a large
-// task, because small ones find capacity anywhere. Where heat is scarcer than power, a task with more heat counts as less urgent.
+// task, because small ones find capacity anywhere.
 func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 	for ; cursor.entry != nil && cursor.missCount < maxMissesPerQueue; cursor.entry = cursor.entry.next {
 		w := cursor.entry.waiter
@@ -135,9 +135,6 @@ func (f *fill) seekFittingWaiter(cursor *queueCursor) bool {
 			continue
 		}
 		cursor.score = w.rank - f.now
-		if f.free.Heat < f.free.Power {
-			cursor.score += heatDelayFactor * (w.work / w.power) * int64(w.column%heatClassCount)
-		}
 		if cursor.score > 0 {
 			cursor.score = timeline.MulDiv(cursor.score, 1<<20, w.power)
 		}

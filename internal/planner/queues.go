@@ -12,24 +12,10 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/timeline"
 )
 
-const (
-	// sizeClassCount covers powers from 1 W to 32 kW, in powers of two.
-	sizeClassCount = 16
-	heatClassCount = 3
-)
+// sizeClassCount covers powers from 1 W to 32 kW, in powers of two.
+const sizeClassCount = 16
 
 func getSizeClass(power int64) int { return min(bits.Len64(uint64(power)>>10), sizeClassCount-1) }
-
-// getHeatClass returns 0, 1 or 2 for a job with little, usual or much heat for its power.
-func getHeatClass(spec *ledgerpb.Spec) int8 {
-	switch {
-	case 100*spec.Heat < 80*spec.Power:
-		return 0
-	case 100*spec.Heat < 95*spec.Power:
-		return 1
-	}
-	return 2
-}
 
 // tier is the precedence of a waiter, the highest first. The queued tiers are the classes in reverse.
 type tier int8
@@ -57,14 +43,14 @@ func (c class) getTier() tier { return min(tier(classCritical-c), tierExcessBatc
 func (t tier) isDemoted() bool { return t == tierExcess || t > tierBatch && t != tierUnqueued }
 
 // waitQueues holds a pool's waiters. Each tier has a row for the waiters that the plan has selected, and then
-// one for the others. A row has a queue for each size and heat class, so a fill skips those that cannot fit unseen.
+// one for the others. A row has a queue for each size class, so a fill skips those that cannot fit unseen.
 type waitQueues struct {
 	count int
 	// standardCount counts the waiters above tierBatch.
 	standardCount int
 	// occupied has a bit for each queue of a row that is not empty.
 	occupied [2 * queuedTierCount]uint64
-	rows     [2 * queuedTierCount]*[sizeClassCount * heatClassCount]waiterList
+	rows     [2 * queuedTierCount]*[sizeClassCount]waiterList
 }
 
 // poolEntry is the membership of a waiter in the queues and the plan of one pool.
@@ -86,10 +72,10 @@ func (w *waiter) getRow() int {
 func (q *waitQueues) add(entry *listEntry, w *waiter) {
 	row := w.getRow()
 	if q.rows[row] == nil {
-		q.rows[row] = new([sizeClassCount * heatClassCount]waiterList)
+		q.rows[row] = new([sizeClassCount]waiterList)
 	}
-	q.rows[row][w.column].insert(entry, w, w.rank)
-	q.occupied[row] |= 1 << w.column
+	q.rows[row][w.sizeClass].insert(entry, w, w.rank)
+	q.occupied[row] |= 1 << w.sizeClass
 	q.count++
 	if w.tier < tierBatch {
 		q.standardCount++
@@ -97,10 +83,10 @@ func (q *waitQueues) add(entry *listEntry, w *waiter) {
 }
 
 func (q *waitQueues) remove(entry *listEntry) {
-	row, column := entry.waiter.getRow(), entry.waiter.column
+	row, sizeClass := entry.waiter.getRow(), entry.waiter.sizeClass
 	entry.remove()
-	if q.rows[row][column].first == nil {
-		q.occupied[row] &^= 1 << column
+	if q.rows[row][sizeClass].first == nil {
+		q.occupied[row] &^= 1 << sizeClass
 	}
 	q.count--
 	if entry.waiter.tier < tierBatch {

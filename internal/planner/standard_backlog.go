@@ -54,6 +54,10 @@ func (p *pool) getUrgentPercent(now int64) int {
 		return 0
 	}
 	urgency := p.getUrgency(now)
+	if 100*urgency.urgent < minUrgentPercent*urgency.total {
+		// The other standard tasks take the pieces anyway.
+		return 0
+	}
 	return int(timeline.MulDiv(int64(percent), urgency.urgent+1, urgency.total+1))
 }
 

@@ -21,7 +21,7 @@ func (r *startRates) advance(now int64) {
 
 func (r *startRates) countStart(now int64, level tier, w *waiter) {
 	r.advance(now)
-	r.watts[0][level][w.column/heatClassCount] += int32(min(w.request.Power, 1<<16))
+	r.watts[0][level][w.sizeClass] += int32(min(w.request.Power, 1<<16))
 }
 
 // estimateWait returns how long it took to start watts of the waiters that a task of the tier and size class precedes or equals.

@@ -58,8 +58,10 @@ const (
 	heldLoadDivisor   = 4
 	// Such a task is urgent if its latest start is at most urgencyMargin after the
 	// start of the last standard waiter. That is estimated again after urgencyInterval.
-	urgencyMargin   = 3_000
+	urgencyMargin   = 1_000
 	urgencyInterval = 250
+	// No load is held unless minUrgentPercent of the waiting standard work is urgent.
+	minUrgentPercent = 50
 )
 
 // The search for a cell: journal/planner-cost.md and journal/weak-workloads.md.
@@ -89,8 +91,6 @@ const (
 	maxMissesPerFill  = 32
 	// displacedRankLead is how much earlier than others a task ranks that has work or a reserved window to lose.
 	displacedRankLead = 24 * 3_600_000
-	// heatDelayFactor times its duration is how much less urgent each heat class makes a task on a hot cell.
-	heatDelayFactor = 2
 	// minSpeedup is the least time by which a new profile must finish earlier.
 	minSpeedup = 400
 )
@@ -146,9 +146,8 @@ const (
 	minRun        = 500
 	minRunDivisor = 16
 	// A profile leaves headroom for rampLookahead of a ramp. minRampLookahead reaches the next publication, and suffices for a job with
-	// yieldingSlackFactor times its run time as slack. A new instance of a large task cannot yield in small steps, and takes largeRampLookahead.
+	// yieldingSlackFactor times its run time as slack.
 	minRampLookahead    = 1_000
-	largeRampLookahead  = 20_000
 	yieldingSlackFactor = 3
 )
 
