@@ -37,6 +37,41 @@ def check_epochs(history: History) -> Violations:
                 yield f"{key}: checkpoint {version} has the holders {sorted(holders)}"
 
 
+def list_point_versions(task: Json) -> list[tuple[int, int]]:
+    return [(get_number(point, "epoch"), get_number(point, "sequence")) for point in task.get("recoveryPoints", [])]
+
+
+def check_recovery_points(history: History) -> Violations:
+    """P3: points follow the checkpoint, come from the current epoch, commit nothing, and never return once gone."""
+    for key, revisions in history.revisions.items():
+        for old, new in pairwise(revisions):
+            chain = [get_checkpoint_version(new), *list_point_versions(new)]
+            if chain != sorted(set(chain)):
+                yield f"{key}: revision {new['revision']} has the checkpoint and recovery points {chain}"
+            last_version = max([get_checkpoint_version(old), *list_point_versions(old)])
+            for version in sorted(set(chain[1:]) - set(list_point_versions(old))):
+                if version[0] != get_number(old, "epoch") or version < last_version:
+                    yield f"{key}: recovery point {version} follows {last_version} in epoch {old.get('epoch')}"
+            old_count, count = (get_number(task.get("checkpoint", {}), "outputCount") for task in (old, new))
+            if chain[0] == get_checkpoint_version(old) and count != old_count:
+                yield f"{key}: revision {new['revision']} commits outputs without a checkpoint"
+
+
+def check_resume_points(history: History) -> Violations:
+    """P3: an instance restores the last recovery point, or else the checkpoint, that came with its epoch."""
+    issuers: dict[tuple[Key, str], Json] = {}
+    for key, tasks in history.revisions.items():
+        for old, new in pairwise(tasks):
+            if new.get("epoch") != old.get("epoch") and new["state"] != "TASK_STATE_PENDING":
+                issuers.setdefault((key, new.get("epoch", "")), new)
+    for event in (event for batch in history.events["job_events"] for event in batch["events"]):
+        issuer = issuers.get((get_key(event), event["epoch"]))
+        if issuer and event["kind"] == "JOB_EVENT_KIND_STARTED":
+            expected = max([get_checkpoint_version(issuer), *list_point_versions(issuer)])
+            if get_number(event, "checkpointVersion") != expected[1]:
+                yield f"{get_key(event)}: epoch {event['epoch']} did not resume from {expected}"
+
+
 def check_instances(history: History) -> Violations:
     """P3: an instance starts once, on the cell of its epoch. Its start and exit outlive a broken sensor stream."""
     issued = {(key, task.get("epoch"), task.get("cell")) for key, tasks in history.revisions.items() for task in tasks}

@@ -15,6 +15,7 @@ import (
 	"github.com/kobalt-orbital/umbra/internal/driver"
 	"github.com/kobalt-orbital/umbra/internal/driver/joblog"
 	"github.com/kobalt-orbital/umbra/internal/driver/sandbox"
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -48,6 +49,8 @@ type instance struct {
 	// isSignalled is set once the job has got its stop signal. It may then exit
 	// with any exit status, so the instance no longer decides the task's outcome.
 	isSignalled atomic.Bool
+	// hasRecoveryPoints tells whether the job took recovery points as of its last capture.
+	hasRecoveryPoints atomic.Bool
 	// forcedExit is the exit of a job that the driver has killed, or nil.
 	forcedExit atomic.Pointer[driver.Exit]
 
@@ -210,13 +213,19 @@ func (i *instance) killWithExit(exit driver.Exit) {
 }
 
 // saveLogsForRetry commits the logs of a failed attempt with the previous state.
-// The result of an attempt is kept only if it is the last.
+// The result of an attempt is kept only if it is the last. A job with recovery points leaves its logs on its
+// cell instead, since acknowledging its last point would replace the checkpoint to which it can fall back.
 func (i *instance) saveLogsForRetry() {
-	if task := i.job.Task; task.FailedAttempts+1 < task.Spec.MaxAttempts {
+	if task := i.job.Task; task.FailedAttempts+1 < task.Spec.MaxAttempts && !i.hasRecoveryPoints.Load() && len(ledger.GetPoints(task)) == 0 {
 		ctx, cancel := context.WithTimeout(i.ctx, logSaveTimeout)
 		defer cancel()
 		_ = i.job.Host.RequestCheckpoint(ctx) // the exit matters more than its logs
 	}
+}
+
+// SetRecord implements [driver.RecordFollower].
+func (i *instance) SetRecord(task *ledgerpb.Task) {
+	i.hasRecoveryPoints.Store(task.Recovery.GetLocalInterval() > 0 || len(ledger.GetPoints(task)) > 0)
 }
 
 func (i *instance) SetPowerShare(share float64) { i.points.setShare(share) }
