@@ -1,0 +1,46 @@
+# Recovery points
+
+## Problem
+
+At 60 jobs of 2 to 40 GB a cell and 10 Gb/s a platform, one copy of every state takes 98% of the backplanes, and an acknowledgement crosses
+three. Half of the jobs had no checkpoint, and a reset cost as much as a destroyed cell. The [first model](checkpoint-age.md) gave a mean loss of 98 minutes.
+The evaluator, which runs the agent core and starts from an empty fleet, gives about 130: the first jobs keep generous intervals for hours.
+
+## Representation
+
+| Option | Judgement, on paper |
+| --- | --- |
+| The agent reports its local points only when it registers | No transactions, but the ledger could not show the loss, and a checker could not follow a branch. |
+| Points only in the object | No task revisions, but fencing, deadlines and the API read only the task. |
+| **Points in the task, and each replica names the one that it holds** | Chosen. A point costs a transaction, about 100 a second on 640 cells. |
+
+The checkpoint and the points form one chain, so the resume point is simply its end, and needs no field. Discarding a branch is truncating the list.
+Two rules were not obvious, and `models/recovery.pml` fails without either:
+
+- A holder deletes the versions before its point, so a delayed acknowledgement of one of those would count copies that are gone. `last_version` refuses it.
+- A holder must keep the acknowledged version although it is older than its point.
+
+A reset usually outlasts the 8 s cell timeout. Fencing stays as it was, and the fenced task keeps its last point while it waits for the cell.
+
+## Choosing levels
+
+Each job minimizes its expected loss plus a price times its traffic. The price follows from the existing fair share, so it needs no solver. A job
+chooses again with each version that it saves, which needs no further transaction.
+
+[Performance](../docs/performance.md#lost-work) has the results.
+
+## What failed
+
+- The first results, 35 to 41 minutes with a third of the link idle, were wrong. The declared dirty share was still applied per acknowledged interval, so a
+  job without acknowledgements rewrote almost nothing. It now applies per interval at which state leaves the cell. That is the scenario format's
+  rule, and it suits a job with a fixed working set. A job that rewrites new data at a constant rate gains nothing from a longer interval.
+- Charging up to 100% of the link filled it: on 15 jobs a cell, use was 0.99 and the loss at risk 59 minutes, against 45 at 90% and 48 at 80%. A job takes no
+  local point while it sends, so a full link raises the loss in a reset too.
+- With a platform lost every 10 years, a quarter of the jobs chose a remote partner, and the loss at risk with a cell was 48 minutes, against 41 at 30 years (in that run an
+  acknowledgement also had no bonus). The default of 50 years is an assumption, not a measured rate.
+- One periodic transfer at a time on a cell of 15 jobs gave 45 minutes, and two gave 48.
+- The simulation found that a job which exits during a move with a short chain could not get its result acknowledged, because no replica was designated during a move.
+
+## Limits
+
+The loss with a platform is higher than before, by design, at the default rates. Recovery from a destroyed cell needs new first copies, which no charge covers.
