@@ -240,6 +240,13 @@ func addTaskDetails(rows *table, task *umbrav1.Task, now time.Time) {
 	rows.addField("Finished", formatTimeFrom(task.FinishedAt, now))
 	rows.addField("Checkpoint", describeCheckpoint(task, now))
 	addRecoveryRows(rows, task, now)
+	if group := task.Spec.GetGroup(); group != "" {
+		rows.addField("Group", group)
+		rows.addField("Needed by", formatTimeFrom(task.NeededBy, now))
+	}
+	if task.RequeueCount > 0 {
+		rows.addField("Requeued", formatCount(int(task.RequeueCount), "time"))
+	}
 	if count := task.Checkpoint.GetOutputCount(); count > 0 {
 		rows.addField("Outputs", fmt.Sprint(count, " committed"))
 	}
