@@ -84,3 +84,35 @@ func TestMosaicPipelineMatchesALocalRunAfterALeaderCrashAndADrain(t *testing.T) 
 		t.Errorf("the logs lack the line of tile-21: %q", logs)
 	}
 }
+
+func TestGroupIsUpdatedRequeuedAndCancelledFromTheCommandLine(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	submit := func(requestID, script string, flags ...string) {
+		common := []string{"task", "submit", "--id", requestID, "--group", "g", "--power", "50W", "--duration", "10m", "--deadline", "2h", "--checkpoints", "explicit"}
+		cluster.runTenantCommand(append(append(common, flags...), "--", "sh", "-ec", script)...)
+	}
+	// The producer commits one output and exceeds its time limit. Its later change to the state is not part of a checkpoint.
+	submit("producer", `if test ! -e step; then echo 1 > step; echo first > a; umbra job commit-output a; echo 2 > step; sleep 600; fi; cp step b`,
+		"--output", "b", "--duration", "5s", "--max-duration", "5s")
+	submit("middle", "cat /umbra/inputs/producer/* > both", "--input-task", "producer", "--output", "both")
+	submit("last", "cat /umbra/inputs/data/both", "--input-task", "middle=data")
+	if _, err := cluster.RunCommand(t, "task", "wait", "--tenant", "korin-survey", "--group", "g"); err == nil || !strings.Contains(err.Error(), "3 of 3 tasks did not succeed") {
+		t.Fatalf("error = %v, expected three tasks without success", err)
+	}
+	cluster.runTenantCommand("task", "requeue", "--group", "g", "--max-duration", "1h")
+	cluster.runTenantCommand("task", "wait", "--group", "g")
+	if logs := cluster.runTenantCommand("task", "logs", "last"); logs != "first\n1\n" {
+		t.Errorf("logs = %q, expected the outputs of both runs of the producer", logs)
+	}
+
+	// The agent must learn the new limit, although it has the large spec already.
+	submit("limited", "sleep 7 # "+strings.Repeat("x", 2000), "--duration", "4s", "--max-duration", "4s")
+	cluster.runTenantCommand("task", "update", "limited", "--max-duration", "10m")
+	cluster.runTenantCommand("task", "wait", "limited")
+
+	submit("batch", "sleep 600", "--array", "150", "--power", "1500W", "--deadline", "48h")
+	if output := cluster.runTenantCommand("task", "cancel", "--group", "g"); output != "Cancelled 150 tasks.\n" {
+		t.Errorf("output = %q, expected the count of the array", output)
+	}
+}

@@ -88,6 +88,28 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.cancel("once").state, umbra.TaskState.CANCELLED)
         self.assertEqual([decision.version for decision in self.client.list_decisions("once")][:1], [1])
 
+    def test_pipeline_is_ordered_requeued_changed_and_cancelled(self) -> None:
+        member = replace(SPEC, group="chain")
+        specs = {f"link-{index}": replace(member, depends_on=[f"link-{index - 1}"]) for index in range(300, 0, -1)}
+        with self.assertRaisesRegex(ValueError, "cycle: 'link-"):
+            self.client.submit_many(specs | {"link-0": replace(member, depends_on=["link-2"])})
+
+        results = self.client.submit_many(specs | {"link-0": replace(member, deadline=timedelta(0))})
+
+        self.assertEqual({task.state for task in self.client.wait_all(group="chain").values()}, {"TASK_STATE_REJECTED"})
+        self.assertEqual(list(results), [*specs, "link-0"])
+        self.assertEqual(self.client.requeue("link-0", deadline=timedelta(hours=1)).decision.version, 2)
+        self.client.requeue("link-1")
+        self.assertEqual(self.client.wait("link-1").state, umbra.TaskState.SUCCEEDED)
+        self.assertEqual(len(self.client.download_all_outputs(self.directory, group="chain")), 301)
+
+        request_ids = self.client.submit_array("element", replace(SPEC, duration=timedelta(minutes=5)), 3)
+        updated = self.client.update(request_ids[2], priority=umbra.Priority.BATCH, max_duration=timedelta(hours=1))
+        self.assertEqual((updated.group, updated.message["spec"]["priority"]), ("element", umbra.Priority.BATCH))
+        self.assertEqual(self.client.cancel_all(group="element"), 3)
+        with self.assertWarnsRegex(UserWarning, "2 of 2 tasks were rejected"):
+            self.client.submit_array("oversized", replace(SPEC, power_watts=5000), 2)
+
     def test_submit_many_keeps_the_order_across_batches(self) -> None:
         specs = {f"batch-{index}": replace(SPEC, power_watts=5000, labels={"i": str(index)}) for index in range(1100)}
 
