@@ -105,3 +105,25 @@ func measureHeap() int64 {
 	runtime.ReadMemStats(&statistics)
 	return int64(statistics.HeapAlloc)
 }
+
+// BenchmarkRejectExpired measures the rejection of each of 500,000 waiters that have expired during an outage.
+func BenchmarkRejectExpired(b *testing.B) {
+	const taskCount = 500_000
+	for b.Loop() {
+		b.StopTimer()
+		s := newTestShard(b, 4, 16)
+		s.submitMany("filler", 64, 1750, hour, hour+2*second)
+		for index := range int64(taskCount) {
+			s.planner.Execute(s.now, newSubmitCommand(fmt.Sprint("task", index), s.newSpec(100+index*7919%700, second, minute+index*104729%2000, asBatch)))
+			s.planner.TakeChanges()
+		}
+		s.now += 2 * minute
+		s.planner.BecomeLeader(s.now)
+		b.StartTimer()
+		for s.state.TaskCount() > 64 {
+			s.planner.Tick(s.now)
+			s.planner.TakeChanges()
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*taskCount), "ns/task")
+}

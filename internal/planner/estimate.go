@@ -130,7 +130,7 @@ func (p *pool) findSupplyStart(now, latest int64, level tier, demand fluid.Amoun
 	}
 	start, found := p.getSupply(now).FindStart(latest, demand, func(wait int64) (sum fluid.Amount) {
 		for index := range inflows {
-			sum = sum.Plus(inflows[index].Predict(wait))
+			sum = sum.Plus(inflows[index].Predict(wait * inflowPercent / 100))
 		}
 		return sum
 	})

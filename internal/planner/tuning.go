@@ -21,6 +21,8 @@ const (
 	maxMeasuredWait = 4_000
 	startRateWindow = 2_048
 	blockingPercent = 30
+	// Arrivals count as inflowPercent of their rate, because cells cannot be filled completely.
+	inflowPercent = 120
 	// A waiter leaves the plan when its start is late by a quarter of its wait, and by minOverdueDelay.
 	minOverdueDelay = 1_000
 )
