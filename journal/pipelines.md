@@ -29,6 +29,8 @@ descendant in the failing transaction has no bound. So the consumer's spec lists
 With 10,000 producers, the edges add 200,017 units of planner cost to the 817,859 of the tasks themselves, which is 20 for each, and the consumer has three revisions
 (`go test ./internal/planner -run CostIsLinear -v`).
 
+A task without a group pays a few nil checks. In four alternating runs of `BenchmarkCore`, the leader took 7.3 to 10.0 µs a task before the hooks and 8.0 to 8.7 µs with them, with the same allocations.
+
 ## Working back from a deadline
 
 Overwriting a producer's deadline was the simplest option, but it would reject or kill a producer whose own deadline is fine. `Task.needed_by` is therefore soft. It only ever
