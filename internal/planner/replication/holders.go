@@ -109,7 +109,7 @@ func (m *Manager) ChooseHolder(now int64, object *ledgerpb.Object, task *ledgerp
 	var best *ledger.Cell
 	bestCost := 0
 	platformCount := uint64(len(m.platforms))
-	offset := m.hashPlacement(object, holders)
+	offset := m.hashPlacement(object, task, holders)
 	firstIndex := m.chooseFirstPlatform(offset, holders)
 	for index := range platformCount {
 		platform := m.platforms[(firstIndex+index)%platformCount]
@@ -203,9 +203,10 @@ func HasJobsToEvacuate(cell *ledger.Cell) bool {
 
 // hashPlacement returns the number that selects an object's holders. Large objects
 // are spread over the fleet. The small ones of a cell all get the same holders, so
-// that their transfers find an open connection.
-func (m *Manager) hashPlacement(object *ledgerpb.Object, holders []string) uint64 {
-	if object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 || m.EstimateTransferTime(holders[0], object.ReservedBytes) > maxSmallObjectLinkTime {
+// that their transfers find an open connection. A job that needs recovery points is not small for its backplane,
+// and its evacuation needs a partner with the capacity to run it. task may be nil.
+func (m *Manager) hashPlacement(object *ledgerpb.Object, task *ledgerpb.Task, holders []string) uint64 {
+	if task.GetRecovery().GetLocalInterval() > 0 || object.ReservedBytes > maxSmallObjectBytes || len(holders) == 0 || m.EstimateTransferTime(holders[0], object.ReservedBytes) > maxSmallObjectLinkTime {
 		return HashID(object.Id)
 	}
 	return HashID(xxhash.Sum64String(holders[0]))
