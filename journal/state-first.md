@@ -13,6 +13,24 @@ crossed three backplanes, at the rate of its hottest member. Real programs pause
 | A handoff that takes 0.5 s becomes a pre-copy | A silent receiver kept a job paused until it was declared lost. A handoff that was never reported cannot commit, so the job may resume, and the transfer goes on. |
 | Jobs whose holders can take them go first | In the first run with hot receivers, 21 of 30 pinned jobs went to a cell without a copy, and took the heat of cells that held other jobs' copies. The source sent 518 MB. |
 
+## Results
+
+| Case | 0.1.0 | Now |
+| --- | --- | --- |
+| Hot receivers, both builds at once on a machine with a load near 100: time over wire time, longest pause | 0.65, 3.13 s | 0.38, 0.58 s |
+| The same, in separate runs, before holders went first | 0.56, 3.11 s, at a low load | 0.89, 2.05 s, at a load of 180 |
+| Ten minutes of warning in virtual time, seeds 1 and 71: jobs that lose nothing | | 100% of 240, 96% of 370 |
+| One minute of warning, seed 72; use of the link | | 67% of 361; 0.999 |
+
+The load differed too much between those runs to give the order's own gain.
+
+The scaled warning on real processes is 2 s long, and has not shown this gain. At a load near 120 it saved 5% to 25% of the jobs, and at 200 both builds saved
+3% to 18%. Its first timeline did show a fault: scaled states count as small, so all of a cell's jobs had the same two partners, which could not run them.
+Jobs that take recovery points now get partners of their own.
+
+The one-cell chain broke an assumption: replicas were not added during a move, since its chain sufficed. The simulation found a job that exited during such a move
+and could never commit its result.
+
 ## Pauses
 
 A pause is the time to read each changed file, plus the time to write and send its new chunks.

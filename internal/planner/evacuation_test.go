@@ -32,3 +32,49 @@ func TestEvacuationUsesManyReceiversWhenEachIsShortOfHeat(t *testing.T) {
 		t.Errorf("%d moves go to %d cells, expected at least 20 to one cell each", moveCount, len(targets))
 	}
 }
+
+func TestFailingCellSendsOneCopyAndDrainedCellSendsAll(t *testing.T) {
+	for name, test := range map[string]struct {
+		d           *dataPlane
+		isFailing   bool
+		chainLength int
+	}{
+		"failing":                 {newPointPlane(t), true, 1},
+		"drained":                 {newPointPlane(t), false, 2},
+		"failing, agent of 0.1.0": {newDataPlane(t, 2, 3), true, 2},
+	} {
+		d := test.d
+		id := d.submit("p0-c0")
+		if test.isFailing {
+			d.publish("p0-c0", true)
+		} else {
+			d.execute(&pb.Command{Kind: &pb.Command_Drain{Drain: &pb.DrainCommand{Cell: "p0-c0", Draining: true}}}, pb.Refusal_REFUSAL_NONE)
+		}
+		move := d.state.Task(id).Move
+		d.checkpoint(id)
+		if task := d.state.Task(id); len(move.GetChain()) != test.chainLength || task.Cell != move.Target {
+			t.Errorf("%s: move = %v and then the job is on %s, expected a chain of %d and its target", name, move, task.Cell, test.chainLength)
+		}
+	}
+}
+
+func TestJobThatItsHolderCanTakeMovesBeforeOneThatMustBeSentWhole(t *testing.T) {
+	d := newPointPlane(t)
+	large := d.submit("p0-c0", func(spec *pb.Spec) { spec.Power, spec.MinPower = 5e5, 5e5 })
+	small := d.submit("p0-c0")
+	d.advance(minute)
+	d.checkpoint(large)
+	d.checkpoint(small)
+	for _, holder := range d.listHolders(large) {
+		if holder != "p0-c0" {
+			d.submit(holder, func(spec *pb.Spec) { spec.Power, spec.MinPower, spec.StateBytes = 1.5e6, 1.5e6, 0 })
+		}
+	}
+
+	d.publish("p0-c0", true)
+
+	first, second := d.state.Task(small).Move, d.state.Task(large).Move
+	if first.GetAttempt() >= second.GetAttempt() || !slices.Contains(d.listHolders(small), first.GetTarget()) {
+		t.Errorf("moves = %v and %v, expected the first to be earlier, and to one of %v", first, second, d.listHolders(small))
+	}
+}
