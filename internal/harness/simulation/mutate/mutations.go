@@ -79,7 +79,7 @@ func listMutations() []mutation {
 			{"store/feed.go", "after < progress.FeedFloor {", "after < progress.FeedFloor && false {"},
 			{"store/feed.go", " || transactions[0].Sequence != after+1", ""},
 		}},
-		{name: "admission-share", processTest: "TestPoolHoldsBack", edits: []edit{
+		{name: "admission-share", processTest: "TestPoolHoldsBack", packages: []string{"./internal/server/admission"}, edits: []edit{
 			{"server/admission/pool.go", "own.waiters.Len() > 0 || own.held >= p.computeShare() {", "own.waiters.Len() > 0 {"},
 		}},
 	}...)
