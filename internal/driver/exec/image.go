@@ -226,8 +226,7 @@ func (i *image) saveEngineFiles(ctx context.Context, paused *sandbox.Sandbox) er
 		_, _ = io.Copy(io.Discard, pages) // The engine takes SIGPIPE for a signal to its job.
 		stored <- errors.Join(err, pages.Close())
 	}()
-	// A save cannot be cancelled: the engine would go on writing to the files of the next one.
-	err = paused.SaveImage(context.WithoutCancel(ctx), kernel, pageMetadata, pagesWriter)
+	err = paused.SaveImage(ctx, kernel, pageMetadata, pagesWriter)
 	pagesWriter.Close()
 	return cmp.Or(err, <-stored)
 }

@@ -77,7 +77,7 @@ func (s *Store) Update(pages io.Reader, maxBytes int64) error {
 		return err
 	}
 	writer := &segmentWriter{store: s}
-	defer writer.closeSegment()
+	defer func() { _ = writer.closeSegment() }() // Only a failed update leaves one open.
 	locations := make(map[pageKey]location, len(s.locations))
 	locations[zeroKey] = 0
 	var keys []pageKey

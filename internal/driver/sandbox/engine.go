@@ -25,6 +25,7 @@ const (
 	engineMarginBytes = 192 << 20
 	// engineCallTimeout bounds the time for which an engine that does not answer can run a job that should be stopped.
 	engineCallTimeout = 30 * time.Second
+	saveTimeout       = 15 * time.Minute
 	// engineDirectoryBytes bounds the engine's configuration and logs.
 	engineDirectoryBytes = 32 << 20
 	maxExitFileBytes     = 4 << 10
@@ -188,8 +189,10 @@ func (e *engine) measureOverhead() time.Duration {
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].
+// A save cannot be cancelled, since the engine would go on writing. It kills an engine that takes longer than saveTimeout.
 func (s *Sandbox) SaveImage(ctx context.Context, kernel, pageMetadata, pages *os.File) error {
-	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(ctx, kernel, pageMetadata, pages)
+	defer time.AfterFunc(saveTimeout, s.Kill).Stop()
+	return gvisor.Control(s.getRootPath()+gvisor.SocketPath).Save(context.WithoutCancel(ctx), kernel, pageMetadata, pages)
 }
 
 // IsEngineRunning reports whether the engine of a paused sandbox has started its job, and has not exited.

@@ -81,8 +81,9 @@ func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
 		serverCount: 1, endSeconds: timeoutSeconds, inputDirectory: inputDirectory,
 		starts: []programStart{{0, "p0-c0"}, {2, "p1-c0"}, {4, "p2-c0"}},
 		events: []scenario.Event{
-			// The first cell's jobs are suspended and then moved, the second's restart after a kill, and the third's lose their disk.
-			newPowerStep(8, 0.1, "p0-c0"), newPowerStep(10, 1, "p0-c0"), &scenario.Degrade{Header: atSecond(20), Cell: "p0-c0", FailAfterSeconds: new(8.0)},
+			// All jobs are suspended, with no cell to move to. Then the first cell's are evacuated, the second's restart after a kill, and the third's lose their disk.
+			newPowerStep(8, 0.1, "p0", "p1", "p2"), newPowerStep(10, 1, "p0", "p1", "p2"),
+			&scenario.Degrade{Header: atSecond(20), Cell: "p0-c0", FailAfterSeconds: new(8.0)},
 			newFault(24, kill, "p1-c0", 1), newFault(28, wipe, "p2-c0", 0),
 		},
 	}.play(t)
