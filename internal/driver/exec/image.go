@@ -33,8 +33,8 @@ const (
 	manifestFileName     = "manifest.json"
 	imageFormatVersion   = 1
 	// A job whose memory has grown by less than minGrowthBytes has its new pages written during its pause.
-	minGrowthBytes = 128 << 20
-	pagePipeBytes  = 1 << 20
+	minGrowthBytes  = 128 << 20
+	pageBufferBytes = 1 << 20
 )
 
 // errImageRejected marks an image that this host cannot restore.
@@ -203,7 +203,7 @@ func (i *image) save(ctx context.Context, paused *sandbox.Sandbox, isOptional bo
 	return os.WriteFile(filepath.Join(i.directory, manifestFileName), content, 0o600)
 }
 
-// saveEngineFiles streams the pages through a pipe, so that only those that have changed reach the disk.
+// saveEngineFiles streams the pages through a socket, so that only those that have changed reach the disk.
 func (i *image) saveEngineFiles(ctx context.Context, paused *sandbox.Sandbox) error {
 	kernel, err := os.Create(filepath.Join(i.directory, gvisor.KernelFileName))
 	if err != nil {
@@ -215,11 +215,13 @@ func (i *image) saveEngineFiles(ctx context.Context, paused *sandbox.Sandbox) er
 		return err
 	}
 	defer pageMetadata.Close()
-	pages, pagesWriter, err := os.Pipe()
+	// The two ends of a socket copy concurrently, whereas those of a pipe share a lock.
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return os.NewSyscallError("socketpair", err)
 	}
-	_, _ = unix.FcntlInt(pagesWriter.Fd(), unix.F_SETPIPE_SZ, pagePipeBytes) // A smaller pipe is only slower.
+	pages, pagesWriter := os.NewFile(uintptr(ends[0]), "pages"), os.NewFile(uintptr(ends[1]), "pages")
+	_ = unix.SetsockoptInt(ends[1], unix.SOL_SOCKET, unix.SO_SNDBUF, pageBufferBytes) // A smaller buffer is only slower.
 	stored := make(chan error)
 	go func() {
 		err := i.pages.Update(pages, i.maxBytes)

@@ -15,7 +15,7 @@ import (
 // Control is the path of a running engine's SocketPath.
 //
 // The subcommands of runsc use the same calls. Starting one for each would take longer
-// than a throttled job's time slice, and "runsc checkpoint" cannot write to a pipe.
+// than a throttled job's time slice, and "runsc checkpoint" cannot write to a socket.
 type Control string
 
 // Pause returns once no thread of the job runs or is in a system call. Pauses nest.
