@@ -68,6 +68,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | Quarantine, restarts, duplicate agents and clock steps | [sick-nodes](sick-nodes.md) | `agent` | Current |
 | One sandbox for root and for an ordinary user | [sandbox](sandbox.md) | `driver/sandbox` | Current |
 | What a job resumes from | [checkpoint-modes](checkpoint-modes.md) | `driver/exec` | Current |
+| Moving a program with its memory | [process-mode](process-mode.md) | `driver/exec`, `driver/pagestore` | Current |
 | The first defaults for jobs | [job-defaults](job-defaults.md) | `driver/exec` | Superseded by [checkpoint-modes](checkpoint-modes.md) |
 | Packs for each object, and what verification costs | [chunk-store](chunk-store.md) | `checkpoint` | Current |
 | Caching inputs on cells | [input-cache](input-cache.md) | `agent/inputs` | Current |
