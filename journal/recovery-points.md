@@ -27,7 +27,19 @@ A reset usually outlasts the 8 s cell timeout. Fencing stays as it was, and the 
 Each job minimizes its expected loss plus a price times its traffic. The price follows from the existing fair share, so it needs no solver. A job
 chooses again with each version that it saves, which needs no further transaction.
 
-[Performance](../docs/performance.md#lost-work) has the results.
+Mean minutes lost in the evaluator, on `scenario generate failures` with seeds 201 to 203, which were not used for tuning. Each has about 365 jobs on destroyed cells and as many on reset ones.
+"At risk" is the mean over all running jobs in the second half, which varies less.
+
+| Variant | Reset | Cell destroyed | At risk with the cell | At risk with the platform | Backplane use |
+| --- | --- | --- | --- | --- | --- |
+| Acknowledged checkpoints alone (the upgrade gate closed) | 113, 117, 161 | 128, 129, 167 | 131, 134, 136 | the same | 0.92 |
+| Points, with each job's plan fixed at its start (seed 201) | 3.1 | 79 | 60 | 234 | 0.91 |
+| **Points, planned again at each version** | 3.1, 3.0, 3.0 | 33, 29, 31 | 36, 34, 35 | 240, 243, 243 | 0.89 |
+| The same, with platforms lost as often as cells (seed 201) | 3.2 | 67 | 64 | 70 | 0.90 |
+
+The scaled files have 15 jobs a cell and a quarter of the link, and request an interval of 10 minutes. They suffer the same failures in 12 hours instead of 16, and a
+sample has only 90 jobs. The evaluator gives 36, 44 and 45 minutes for a destroyed cell at their true scale, and 38, 39 and 54 with time divided by 300 and sizes by 50,000.
+For a reset it gives 4.4 to 4.6, and 4.7 to 5.2. Timeouts are not scaled: the 8 s that detect a silent cell become 40 minutes.
 
 ## What failed
 
