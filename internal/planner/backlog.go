@@ -2,6 +2,7 @@ package planner
 
 import (
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
+	"github.com/kobalt-orbital/umbra/internal/base/prefetch"
 	"github.com/kobalt-orbital/umbra/internal/ledger"
 	"github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 	"github.com/kobalt-orbital/umbra/internal/planner/commit"
@@ -222,7 +223,10 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 	if firstTime := p.backlog.deadlineTimers.first.getKey(); firstTime < now {
 		p.committer.RaiseCostLimit(commit.TickCost * min((now-firstTime)/latenessPerExtraTick, maxExtraTicks))
 	}
-	for p.backlog.deadlineTimers.first.getKey() <= now && p.committer.IsWithinCostLimit() {
+	for count := 0; p.backlog.deadlineTimers.first.getKey() <= now && p.committer.IsWithinCostLimit(); count++ {
+		if count%ledger.PrefetchCount == 0 {
+			p.prefetchDueWaiters(now)
+		}
 		w := p.backlog.deadlineTimers.first.waiter
 		task := lifecycle.CopyTask(p.state.Task(w.id))
 		switch {
@@ -242,6 +246,31 @@ func (p *Planner) serveDeadlineTimers(now int64) {
 		}
 		if p.committer.CommitTasks(now, task) != nil {
 			p.setDeadlineTimer(w, now+minRetryDelay)
+		}
+	}
+}
+
+// prefetchDueWaiters loads what serving the first deadline timers reads, if many are due, so that their cache misses overlap.
+func (p *Planner) prefetchDueWaiters(now int64) {
+	ids, waiters := make([]uint64, 0, ledger.PrefetchCount), make([]*waiter, 0, ledger.PrefetchCount)
+	for entry := p.backlog.deadlineTimers.first; entry.getKey() <= now && len(ids) < cap(ids); entry = entry.next {
+		ids, waiters = append(ids, entry.waiter.id), append(waiters, entry.waiter)
+	}
+	if len(ids) < cap(ids) {
+		return
+	}
+	keys := &p.scratch.prefetchKeys
+	keys.Reset()
+	p.state.PrefetchTasks(ids, keys)
+	p.state.PrefetchIndexes(keys)
+	for _, w := range waiters {
+		prefetch.Struct(p.backlog.waiters[w.id])
+	}
+	for _, w := range waiters {
+		for _, neighbor := range [...]*listEntry{w.firstEntry[0].previous, w.firstEntry[0].next, w.retry.previous, w.retry.next, w.tenantEntry.previous, w.tenantEntry.next} {
+			if neighbor != nil {
+				prefetch.Struct(neighbor)
+			}
 		}
 	}
 }

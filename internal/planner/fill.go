@@ -104,7 +104,7 @@ func (f *fill) fillFromRow(row int) bool {
 		cursor := &cursors[first]
 		entry := cursor.entry
 		cursor.entry = entry.next
-		if w := entry.waiter; entry.run != nil && w.getRow() == row && f.isWithinFreeLoad(w) && !f.offerLoad(w) {
+		if w := entry.waiter; f.isWithinFreeLoad(w) && !f.offerLoad(w) {
 			cursor.missCount++
 			f.missCount++
 		}

@@ -83,6 +83,7 @@ type scratch struct {
 	cursors       []queueCursor
 	tasks         []*ledgerpb.Task
 	plans         [2]cellPlan
+	prefetchKeys  ledger.PrefetchKeys
 	planIndex     int
 }
 

@@ -59,7 +59,7 @@ func (l *waiterList) insert(entry *listEntry, w *waiter, key int64) {
 	}
 }
 
-// remove takes the entry out of its list, if it is in one. Its next entry stays valid, for an iteration to continue.
+// remove takes the entry out of its list, if it is in one.
 func (e *listEntry) remove() {
 	run := e.run
 	if run == nil {
@@ -79,7 +79,8 @@ func (e *listEntry) remove() {
 			run.list.runs.Delete(run.key)
 		}
 	}
-	e.run = nil
+	// Stale links would keep a chain of finished waiters in memory.
+	*e = listEntry{waiter: e.waiter}
 }
 
 // reschedule moves the entry of w to time in the list, or out of any list if time is Never.

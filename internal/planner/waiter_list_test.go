@@ -21,6 +21,9 @@ func TestWaiterListMatchesStableSort(t *testing.T) {
 		list.reschedule(&w.retry, w, time)
 		slices.SortStableFunc(expected, func(a, b *waiter) int { return cmp.Compare(a.retry.getKey(), b.retry.getKey()) })
 
+		if time == Never && (w.retry.previous != nil || w.retry.next != nil) {
+			t.Fatal("a removed entry links to other waiters, expected no link")
+		}
 		var actual []*waiter
 		keys := map[int64]bool{}
 		for entry := list.first; entry != nil; entry = entry.next {

@@ -45,6 +45,7 @@ func (t *sumTree) add(key int64, delta Amount) *treeNode {
 	node.value, node.sum = node.value.Plus(delta), node.sum.Plus(delta)
 	if node.value == (Amount{}) {
 		*link = mergeTrees(node.left, node.right)
+		node.left, node.right = nil, nil
 	}
 	return node
 }
