@@ -7,11 +7,12 @@ that the code had when they were written. Packages are below `internal/`, except
 
 | Decision | Entry | Package | Status |
 | --- | --- | --- | --- |
-| When a waiting task gets its reservation | [booking](booking.md) | `planner` | Current |
+| A fluid plan decides which tasks run | [fluid-plan](fluid-plan.md) | `planner/fluid` | Current |
+| When a waiting task gets its reservation | [booking](booking.md) | `planner` | Current; the fluid plan replaced late windows |
 | Cuts, large tasks and preemption | [making-room](making-room.md) | `planner` | Current |
 | Moving small jobs to place a large one | [relocation](relocation.md) | `planner` | Current |
 | Margins follow observed delays | [margins](margins.md) | `planner` | Current |
-| Tenant shares that hold against floods | [fairness](fairness.md) | `planner` | Current |
+| Tenant shares that hold against floods | [fairness](fairness.md) | `planner` | Current; the fluid plan added classes |
 | Damping limits that oscillate | [oscillation](oscillation.md) | `planner` | Current |
 | Background work runs in bounded ticks | [bounded-ticks](bounded-ticks.md) | `planner` | Current |
 | Indexes that bound the cost of a decision | [planner-cost](planner-cost.md) | `planner` | Current |
