@@ -85,7 +85,10 @@ minute the whole planner took 60 to 65 µs, where 0.1.0's took about 290.
 **Estimates.** A wait for one large enough cell is random, and is not within a quarter of any figure. In `overload` the arrivals stop when the
 limits return, which no rate foretells, so most of its warnings are false. A backlog of like tasks, on a fleet, a platform or a quota, is estimated within a quarter.
 
-**Small tenants.** A share is at least a tenth of the fleet, so in `stampede` a small tenant competes equally with the many tenants that are under a tenth.
+**Small tenants.** The tables above have a least share of a tenth of the fleet, so in `stampede` a small tenant competed equally with the many that were under a tenth.
+It is now a hundredth, which used to cost goodput and no longer does, since an excess task loses no started work. With the simplified agent, small tenants then finish
+0.93 of their standard work in `stampede`, and the wave's goodput falls by 0.002. In a small overload, standard work falls from 0.94 to 0.90. The worst single tenant
+still loses most of its work, and we did not examine why; in 0.1.0 it was one large task.
 
 ## Timers
 

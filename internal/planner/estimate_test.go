@@ -94,8 +94,8 @@ func TestSmallTenantsArrayRunsAheadOfBatchWorkAndFloods(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const arraySize = 77
 			s := newTestShard(t, 2, 4)
-			for tenant := range 8 {
-				s.submitMany(fmt.Sprint("large", tenant, "/"), 300, 100, int64(3+tenant)*second, 80*second, option)
+			for tenant := range 16 {
+				s.submitMany(fmt.Sprint("large", tenant, "/"), 300, 100, int64(3+tenant%8)*second, 80*second, option)
 			}
 			s.submitMany("small/", arraySize, 50, 10*second, 90*second)
 

@@ -306,7 +306,9 @@ func (f *fleet) countLimit(cell *cellEntry, limit timeline.Load) {
 		return
 	}
 	f.capacity = f.capacity.Plus(limit).Minus(cell.countedLimit)
-	f.minShare = timeline.Load{Power: f.capacity.Power / 100, Heat: f.capacity.Heat / 100, Memory: f.capacity.Memory / 100, Storage: f.capacity.Storage / 100, Slots: f.capacity.Slots / 100}.Times(minSharePercent - 1)
+	const minShareDivisor = 100/minSharePercent + 1
+	f.minShare = timeline.Load{Power: f.capacity.Power / minShareDivisor, Heat: f.capacity.Heat / minShareDivisor,
+		Memory: f.capacity.Memory / minShareDivisor, Storage: f.capacity.Storage / minShareDivisor, Slots: f.capacity.Slots / minShareDivisor}
 	cell.platform.power += limit.Power - cell.countedLimit.Power
 	cell.countedLimit = limit
 }

@@ -46,7 +46,7 @@ const (
 const (
 	// A tenant's share of each resource is its weight over the weights of all tenants with live tasks. Among
 	// thousands of tenants that would be less than one job, so each unit of weight is worth at least a minimum share.
-	minSharePercent         = 10
+	minSharePercent         = 1
 	minCriticalSharePercent = 5
 	// A tenant's standard tasks yield to others' batch tasks only beyond a share with the minimum minDominantPercent.
 	minDominantPercent = 25
