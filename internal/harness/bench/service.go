@@ -101,6 +101,8 @@ func (m *serviceMeter) sampleFleet(ctx context.Context) error {
 			m.reservedWatts += max(0, cell.ReservedPowerWatts-cell.SafetyPowerWatts)
 		}
 		m.listingCount++
+		// The listing of a large fleet may outlast the interval, and must not continue after the phase.
+		at = at.Add(time.Since(at).Truncate(interval))
 	}
 	return nil
 }
