@@ -59,6 +59,7 @@ type pool struct {
 	plan       poolPlan
 	// power and pinnedPower are a platform's terms of the fleet's power and of fleet.pinnedPowers.
 	power, pinnedPower int64
+	failureLimiters    struct{ critical, others failureLimiter }
 }
 
 // cellEntry is a cell with what the planner derives for it.

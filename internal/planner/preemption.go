@@ -29,6 +29,10 @@ const (
 // its own, or nil. It takes the first plan that costs no task its profile, and
 // otherwise the cheapest.
 func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestStart int64, rank class, level preemptionLevel) *cellPlan {
+	limiter := p.fleet.findFailureLimiter(task, rank)
+	if limiter != nil && limiter.isExhausted(now) {
+		return nil
+	}
 	var best *cellPlan
 	remainingAttempts, costLimit := preemptionProbeCount, p.committer.GetCost()+maxPreemptionCost
 	if p.fleet.isLarge(task.Spec) && (rank == classCritical || task.StartedAt != 0 || level == preemptByRelocation) {
@@ -54,6 +58,9 @@ func (p *Planner) findPreemptionPlan(now int64, task *ledgerpb.Task, earliestSta
 		return remainingAttempts == 0 || p.committer.GetCost() >= costLimit ||
 			best != nil && best.droppedWork == 0 && (best.incoming[0].Start == start || rank != classCritical)
 	})
+	if limiter != nil && best == nil {
+		limiter.failureCount++
+	}
 	return best
 }
 

@@ -189,3 +189,10 @@ const (
 	// A planner is late once its ticks have been behind for maxLateness.
 	maxLateness = 1_000
 )
+
+// After maxFailedSearches in failedSearchPeriod milliseconds, the tasks that are pinned to a platform
+// preempt nothing until the next period. See journal/full-load.md.
+const (
+	maxFailedSearches  = 8
+	failedSearchPeriod = 250
+)
