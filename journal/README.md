@@ -36,6 +36,9 @@ that the code had when they were written. Packages are below `internal/`, except
 | A restarted replica is confirmed before it votes | [restart-rule](restart-rule.md) | `consensus` | Current |
 | Elections and clocks | [elections-and-clocks](elections-and-clocks.md) | `consensus` | Current |
 | Failover after a crash | [failover](failover.md) | `consensus` | Current |
+| A timeout that follows recent delays | [failure-detection](failure-detection.md) | `consensus` | Current |
+| Restarts and snapshots | [recovery-time](recovery-time.md) | `store` | Current |
+| One connection a cell, or one relay a platform | [agent-connections](agent-connections.md) | `shard` | Current |
 | The shard loop and its store | [shard-loop](shard-loop.md) | `shard` | Current |
 | Decisions a second on one shard | [shard-speed](shard-speed.md) | `shard` | Current |
 | Which of the heap's tuning pays | [heap-tuning](heap-tuning.md) | `server/gctune` | Current |
@@ -106,6 +109,7 @@ These describe the commits that they name.
 | What the fault runs found | [fault-runs](fault-runs.md) |
 | Latency during background work | [tails](tails.md) |
 | 64,000 cells on 15 servers | [scale-out](scale-out.md) |
+| 64,000 connections at 1.2 times the budget | [full-load](full-load.md) |
 | The cost of each command and method | [interface-timings](interface-timings.md) |
 | The design review before 0.1.0 | [design-review](design-review.md) |
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
