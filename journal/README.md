@@ -53,7 +53,9 @@ that the code had when they were written. Packages are below `internal/`, except
 | Identities, tokens and the directory | [identity-and-directory](identity-and-directory.md) | `cluster` | Current |
 | Environment values are encrypted | [sealed-values](sealed-values.md) | `cluster/seal` | Current |
 | Routing among shards | [sharding](sharding.md) | `server` | Current |
-| Refusing requests cheaply | [overload](overload.md) | `server` | Current |
+| Refusing requests cheaply | [overload](overload.md) | `server` | Current; the gate is now a pool of [admission](admission.md) |
+| The bounds on calls, and a quiet tenant beside a flood | [admission](admission.md) | `server/admission`, `shard` | Current |
+| Moving leaders and slots by measured load | [load-balancing](load-balancing.md) | `server/balance` | Current |
 | Servers that lack CPU time | [starvation](starvation.md) | `server` | Current |
 | What one tenant could grow without bound | [tenant-bounds](tenant-bounds.md) | `server` | Current |
 | Connections, responses, pins and publishers | [api-isolation](api-isolation.md) | `server` | Current |
@@ -108,6 +110,7 @@ These describe the commits that they name.
 | The tuned planner against that baseline | [alternating-runs](alternating-runs.md) |
 | What the fault runs found | [fault-runs](fault-runs.md) |
 | Latency during background work | [tails](tails.md) |
+| The tail of a wave with stateful jobs | [stateful-tail](stateful-tail.md) |
 | 64,000 cells on 15 servers | [scale-out](scale-out.md) |
 | 64,000 connections at 1.2 times the budget | [full-load](full-load.md) |
 | The cost of each command and method | [interface-timings](interface-timings.md) |
