@@ -49,7 +49,8 @@ that was not found. Two rules were rejected on paper. Requiring a deadline of 15
 proves slow would discard work that had time to spare.
 
 The rule is instead to keep time for one run without the engine, and to decide at the last moment by the engine's share of the run time. The first threshold was a tenth.
-On an idle machine the engine's timers alone added a sixth to a Python loop, so it is now a third, and the time kept grew from 1.25 to 1.5 durations.
+On an idle machine the engine's timers alone added a sixth to a Python loop, and on a busy one a loop of system calls reached only 41%.
+So the engine must also have a third of the job's CPU time, and the time kept grew from 1.25 to 1.5 durations.
 The rule reserves no capacity for that second run. A task with `max_duration` does not get the mode, since its limit was chosen without the engine.
 
 ## Placement

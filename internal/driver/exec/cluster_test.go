@@ -48,6 +48,7 @@ func TestJobsOnCluster(t *testing.T) {
 		{"undeclared job gives the result of an undisturbed run", testUndeclaredModeAfterMove},
 		{"undeclared job keeps its memory through a drain, a crash and a lost disk", testProcessModeByDefault},
 		{"job says why it has no image, and falls back", testProcessModeFallback},
+		{"undeclared job that the engine fails runs without it", testLeavingProcessMode},
 		{"automatic job keeps its state and its staged outputs", testAutomaticModeAfterMove},
 		{"signalled job saves before its move", testStopSignal},
 		{"busy job is held to its reservation", testCoreLimit},

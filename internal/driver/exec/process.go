@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,9 +22,10 @@ const (
 	// A save that the job's state prevents is tried maxSaveAttempts times, and the job runs for saveRetryDelay in between.
 	maxSaveAttempts = 3
 	saveRetryDelay  = 100 * time.Millisecond
-	// A job for which the engine works more than one part in overheadDivisor of its run time is slowed by it.
-	// The engine's timers alone take up to a fifth.
-	overheadDivisor = 3
+	// The engine slows a job if it takes one part in runTimeDivisor of its run time, and one in
+	// busyTimeDivisor of its CPU time and saves. Its timers alone take up to a quarter of the second.
+	runTimeDivisor  = 10
+	busyTimeDivisor = 3
 )
 
 // processMode is the part of an instance that runs under the engine.
@@ -186,6 +188,7 @@ func (i *instance) commitImage(ctx context.Context) error {
 }
 
 func newEngineExit(fault *ledgerpb.EngineFault) driver.Exit {
+	fault.Reason = strings.ToValidUTF8(fault.Reason, "\uFFFD") // It may quote a file name, and protobuf refuses an invalid string.
 	return driver.Exit{Interrupted: true, Failure: fault.Reason, EngineFault: fault}
 }
 
@@ -233,7 +236,7 @@ func (i *instance) guardDeadline() {
 	p.mutex.Lock()
 	overhead, runTime, hasCalled := usage.EngineTime+p.saveTime, p.runTime, p.hasCalled
 	reason := fmt.Sprintf("process mode could have cost the job its deadline: it took %v in %v of run time", overhead.Round(time.Millisecond), runTime.Round(time.Millisecond))
-	isSlowed := overhead*overheadDivisor >= runTime
+	isSlowed := overhead*runTimeDivisor >= runTime && overhead*busyTimeDivisor >= usage.CPUTime+p.saveTime
 	if isSlowed {
 		p.leavingReason = reason
 	}

@@ -82,3 +82,17 @@ func testProcessModeFallback(t jobTest) {
 		t.Errorf("the state has %v, expected only the job's file", entries)
 	}
 }
+
+func testLeavingProcessMode(t jobTest) {
+	t.requireEngine()
+	spec := newScriptSpec(`cat state 2>/dev/null && exit; echo saved > state; umbra job checkpoint
+		head -c 90M /dev/zero > /tmp/a; head -c 90M /dev/zero > /dev/shm/b; sleep 600`)
+	spec.CheckpointMode, spec.MemoryBytes = umbrav1.CheckpointMode_CHECKPOINT_MODE_UNSPECIFIED, 100<<20
+
+	t.submit("leaves", spec)
+
+	task := t.waitForState("leaves", umbrav1.TaskState_TASK_STATE_SUCCEEDED)
+	if task.CheckpointMode != umbrav1.CheckpointMode_CHECKPOINT_MODE_EXPLICIT || !strings.Contains(task.CheckpointFailure, "memory_bytes") || task.FailedAttempts != 0 {
+		t.Errorf("task = %v, expected explicit mode, the reason, and no failed attempt", task)
+	}
+}
