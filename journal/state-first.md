@@ -28,6 +28,9 @@ The scaled warning on real processes is 2 s long, and has not shown this gain. A
 3% to 18%. Its first timeline did show a fault: scaled states count as small, so all of a cell's jobs had the same two partners, which could not run them.
 Jobs that take recovery points now get partners of their own.
 
+A cold evacuation of 60 jobs of 100 MB at 10 Gb/s, in memory, has run only on that busy machine. It took 1.70, 2.12 and 2.49 times the wire time at loads of
+60 to 115, and did not end within 2.5 times at 225. In two runs of 0.1.0, at 117 and 280, 41 and 13 jobs had left by then. So 1.2 times is not shown.
+
 The one-cell chain broke an assumption: replicas were not added during a move, since its chain sufficed. The simulation found a job that exited during such a move
 and could never commit its result.
 
