@@ -86,8 +86,9 @@ minute the whole planner took 60 to 65 µs, where 0.1.0's took about 290.
 limits return, which no rate foretells, so most of its warnings are false. A backlog of like tasks, on a fleet, a platform or a quota, is estimated within a quarter.
 
 **Small tenants.** The tables above have a least share of a tenth of the fleet, so in `stampede` a small tenant competed equally with the many that were under a tenth.
-It is now a hundredth, which used to cost goodput and no longer does, since an excess task loses no started work. With the simplified agent, small tenants then finish
-0.93 of their standard work in `stampede`, and the wave's goodput falls by 0.002. In a small overload, standard work falls from 0.94 to 0.90. The worst single tenant
+It is now a hundredth, which used to cost goodput and no longer does, since an excess task loses no started work. Small tenants then finish
+0.93 of their standard work in `stampede` and in `wave`, and goodput is 0.937 and 0.946. It costs `stampede` warned rejections (0.73) and accurate estimates (0.26),
+and `overload` standard work (0.90). The worst single tenant
 still loses most of its work, and we did not examine why; in 0.1.0 it was one large task.
 
 ## Timers
@@ -95,3 +96,4 @@ still loses most of its work, and we did not examine why; in 0.1.0 it was one la
 Each waiter was in three B-trees. It is now in linked lists with an index of their distinct keys, so a removal seldom touches a tree. Rejecting 500,000
 expired waiters (`go test ./internal/planner -run '^$' -bench RejectExpired`, three alternating runs) took 5.9 to 7.1 s before. It took 3.5 to 4.0 s with the lists and
 without a suggested deadline for late rejections, and 2.6 to 3.3 s once the records were prefetched.
+On real processes on a machine with a load average of about 80, one run decided the last task 4.3 s after the quorum returned. That has no run of the old code beside it.
