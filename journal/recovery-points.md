@@ -41,6 +41,17 @@ The scaled files have 15 jobs a cell and a quarter of the link, and request an i
 sample has only 90 jobs. The evaluator gives 36, 44 and 45 minutes for a destroyed cell at their true scale, and 38, 39 and 54 with time divided by 300 and sizes by 50,000.
 For a reset it gives 4.4 to 4.6, and 4.7 to 5.2. Timeouts are not scaled: the 8 s that detect a silent cell become 40 minutes.
 
+The same scaled files on real processes, each on its own machine at the same time:
+
+| Seed | Reset | Cell destroyed | Goodput | 0.1.0: reset | 0.1.0: cell destroyed | 0.1.0: goodput |
+| --- | --- | --- | --- | --- | --- | --- |
+| 201 | 4.7 | 45 | 0.974 | 150 | 144 | 0.950 |
+| 202 | 5.5 | 42 | 0.972 | 156 | 167 | 0.943 |
+| 203 | 5.7 | 58 | 0.976 | 193 | 186 | 0.920 |
+
+They lose 3 to 7 minutes more with a cell than the evaluator says, and miss the aims of 40 and 5 minutes, which the evaluator meets at full size. The full fleet
+has not been played on real processes: at this speed it takes 1,900 captures a second.
+
 ## What failed
 
 - The first results, 35 to 41 minutes with a third of the link idle, were wrong. The declared dirty share was still applied per acknowledged interval, so a
