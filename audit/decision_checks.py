@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from api import Json
-from history import History, Key, Violations, get_key, get_number, parse_time
+from history import FINAL_STATES, History, Key, Violations, get_key, get_number, parse_time
 
 
 def find_decision_faults(task: Json) -> Iterator[str]:
@@ -64,6 +64,24 @@ def check_starts(history: History) -> Violations:
             is_paused = bool(pause and resume and pause["time"] < parse_time(commit["time"]) < resume["start"])
             if is_paused or state != "CELL_STATE_READY" or not outcome.startswith("OUTCOME_ACCEPTED"):
                 yield f"{get_key(task)} started under {outcome}, on a cell in {state}, with is_paused={is_paused}"
+
+
+def check_dependencies(history: History) -> Violations:
+    """P1: a task starts only after its dependencies have succeeded, and is rejected for one only if that did not."""
+    states: dict[Key, str] = {}
+    for commit in history.commits[0]:
+        states |= {get_key(task): task["state"] for task in commit.get("tasks", [])}
+        for task in commit.get("tasks", []):
+            spec, reason = task["spec"], task["decision"]["reason"]
+            names = spec.get("dependsOn", []) + [
+                source["task"] for source in spec.get("inputs", []) if "task" in source
+            ]
+            dependencies = {name: states.get((task["tenant"], name)) for name in names}
+            if "epoch" in task and set(dependencies.values()) - {"TASK_STATE_SUCCEEDED"}:
+                yield f"{get_key(task)} started with the dependencies {dependencies}"
+            has_failed = dependencies.get(reason.get("dependency")) in FINAL_STATES - {"TASK_STATE_SUCCEEDED"}
+            if reason["code"] == "REASON_CODE_DEPENDENCY_FAILED" and not has_failed:
+                yield f"{get_key(task)} was rejected for {reason.get('dependency')}: {dependencies}"
 
 
 def check_validation(history: History) -> Violations:

@@ -143,7 +143,12 @@ def check_job_results(history: History) -> Violations:
         outputs, labels = final_outputs.get(key, {}), task["spec"]["labels"]
         step_count = get_number(labels, "step_count")
         has_succeeded = task["state"] == "TASK_STATE_SUCCEEDED"
-        if labels["job"] == "fold":
+        if "results" in labels:
+            expected = labels["results"].split()[get_number(task["spec"].get("array", {}), "index")]
+            digests = {name: compute_digest(text)[: len(expected)] for name, text in outputs.items()}
+            if digests != ({"result": expected} if has_succeeded else {}):
+                yield f"{key}: the outputs are {outputs}, expected a result with the digest {expected}"
+        elif labels["job"] == "fold":
             expected = labels["input"]
             for _ in range(step_count):
                 expected = compute_digest(expected)

@@ -18,6 +18,7 @@ from faults import CELL_FAULT_NAMES
 from grpc_api import GrpcClient
 from history import History, get_number
 from link_faults import LinkInjector
+from programs import ProgramWorkload
 from restore import RESTORE_CHECK_NAMES, play_restore
 from workload import Workload
 
@@ -46,7 +47,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def create_workload(arguments: argparse.Namespace, config_path: Path, recorder: Recorder) -> Workload:
     grpc_client = GrpcClient(arguments.relay.resolve(), config_path, recorder)
-    return Workload(Client(config_path, recorder), grpc_client, arguments.seed)
+    return ProgramWorkload(Client(config_path, recorder), grpc_client, arguments.seed)
 
 
 def run_with_faults(arguments: argparse.Namespace, recorder: Recorder) -> None:

@@ -194,6 +194,10 @@ UNBACKED_DEFERRAL = {
     "window": {"start": "", "reserved": True},
 }
 MUTATIONS: list[tuple[str, str, Any]] = [
+    ("dependencies", "running.commit.tasks.0.spec.dependsOn", ["other"]),
+    ("dependencies", "running.commit.tasks.0.spec.inputs", [{"task": "other"}]),
+    ("dependencies", "pending.commit.tasks.0.decision.reason.code", "REASON_CODE_DEPENDENCY_FAILED"),
+    ("job_results", "final.task.spec.labels.results", "0123456789abcdef"),
     ("decisions", "final.decisions.1.version", "3"),
     ("decisions", "final.decisions.0.reason", {}),
     ("decisions", "submit.response.task.decision.outcome", "OUTCOME_ACCEPTED"),

@@ -84,17 +84,22 @@ class Workload:
         policy = {"approvalThresholdWatts": APPROVAL_THRESHOLD_WATTS, "defaultQuota": default_quota}
         self.client.call_with_retries(OPERATOR, "PolicyService/UpdatePolicy", {"policy": policy})
 
-    def start(self) -> None:
-        self.configure_tenants()
-        threading.Thread(target=self.watch_meters, daemon=True).start()
-        cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
-        self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(3)]
+    def list_actions(self) -> list[Callable[[], None]]:
+        """Returns the actions that one thread each repeats."""
         actions: list[Callable[[], None]] = [self.submit_fillers, self.race_request] * 6
         actions += [self.read_cells, self.read_listing, self.write_register, self.read_register]
         for job, count in CANARY_COUNTS.items():
             actions += [partial(self.run_canary, job)] * count
         actions += [self.submit_excessive_job] + [self.watch_selection] * 4
         actions += [self.run_python_job, self.submit_counted_fillers, self.submit_invalid_requests]
+        return actions
+
+    def start(self) -> None:
+        self.configure_tenants()
+        threading.Thread(target=self.watch_meters, daemon=True).start()
+        cursor = next(self.client.read_stream(OPERATOR, "TaskService/WatchTasks", {"includeCells": True}))["cursor"]
+        self.observers = [threading.Thread(target=self.watch_tasks, args=(index, cursor)) for index in range(3)]
+        actions = self.list_actions()
         self.submitters = [threading.Thread(target=self.repeat_action, args=(action,)) for action in actions]
         for thread in self.observers + self.submitters:
             thread.daemon = True
