@@ -86,6 +86,7 @@ that the code had when they were written. Packages are below `internal/`, except
 | One copy, one queue and short pauses | [state-first](state-first.md) | `planner/migration` | Current |
 | Compression, chunking and erasure codes | [fewer-bytes](fewer-bytes.md) | `checkpoint` | Current |
 | The search of 0.1.0, tuned | [tuned-search](tuned-search.md) | `planner` | Lost to the fluid plan |
+| Decisions a second on a full fleet | [full-fleet-speed](full-fleet-speed.md) | `planner` | Current |
 | How much goodput is left | [joint-bound](joint-bound.md) | `scenario` | Current |
 | What checkpoint age the fleet can afford | [checkpoint-age](checkpoint-age.md) | `planner` | Superseded by [recovery-points](recovery-points.md), except for jobs that take no points |
 | Levels of recovery points, and the price of bandwidth | [recovery-points](recovery-points.md) | `planner/replication` | Current |

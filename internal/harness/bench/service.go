@@ -20,8 +20,9 @@ const (
 	// serviceSampleCount tasks of a phase are read at its end, readConcurrency at a time.
 	serviceSampleCount = 30_000
 	readConcurrency    = 64
-	// fleetSampleInterval is the time between two listings of the cells.
+	// The cells are listed every fleetSampleInterval, and at least minFleetSampleCount times in a phase.
 	fleetSampleInterval = 5 * time.Second
+	minFleetSampleCount = 8
 	// windowTolerance is how late a job may start and still have kept its reserved window.
 	windowTolerance = time.Second
 )
@@ -91,7 +92,7 @@ func (m *serviceMeter) addAnswer(request *load.Request, task *umbrav1.Task) {
 
 // sampleFleet lists the cells in the middle of each interval of the measured time.
 func (m *serviceMeter) sampleFleet(ctx context.Context) error {
-	interval := min(fleetSampleInterval, m.end.Sub(m.start))
+	interval := min(fleetSampleInterval, m.end.Sub(m.start)/minFleetSampleCount)
 	for at := m.start.Add(interval / 2); at.Before(m.end) && wait.Sleep(ctx, time.Until(at)); at = at.Add(interval) {
 		for cell, err := range m.operator.ListCells(ctx, "") {
 			if err != nil {
