@@ -22,7 +22,17 @@ crossed three backplanes, at the rate of its hottest member. Real programs pause
 | Ten minutes of warning in virtual time, seeds 1 and 71: jobs that lose nothing | | 100% of 240, 96% of 370 |
 | One minute of warning, seed 72; use of the link | | 67% of 361; 0.999 |
 
-The load differed too much between those runs to give the order's own gain.
+On six virtual machines, `bench/evacuate` ran once for each row. Plain TCP carried the 5.4 GB in 11.4 s.
+
+| Build | Power loss of a receiver | Seconds | Sent | Longest pause |
+| --- | --- | --- | --- | --- |
+| 0.1.0 | None | 14.65 | 5.55 GB | 1.33 s |
+| Now | At the start | 12.73 | 3.59 GB | 0.86 s |
+| Now | After 6 s, with four jobs there | 14.02 | 3.60 GB | 0.77 s |
+
+The four jobs resumed on that machine 2 s later and found their states intact. That outage was not among the gaps in their logs, for a reason that is not known.
+
+In the first table, the load differed too much between those runs to give the order's own gain.
 
 The scaled warning on real processes is 2 s long, and has not shown this gain. At a load near 120 it saved 5% to 25% of the jobs, and at 200 both builds saved
 3% to 18%. Its first timeline did show a fault: scaled states count as small, so all of a cell's jobs had the same two partners, which could not run them.
