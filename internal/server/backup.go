@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
@@ -35,12 +36,15 @@ type backupService struct {
 	*ledgerClock
 	router      *router.Router
 	submissions *submission.Router
+	backupCount *atomic.Int64
 	// lifetime lets a restore outlast the call that began it.
 	lifetime context.Context
 	finishes singleflight.Group
 }
 
 func (s *backupService) CreateBackup(_ *umbrav1.CreateBackupRequest, stream grpc.ServerStreamingServer[umbrav1.CreateBackupResponse]) error {
+	s.backupCount.Add(1)
+	defer s.backupCount.Add(-1)
 	ctx := stream.Context()
 	err := s.shards.UpdateSetting(ctx, 0, getCaller(ctx).newAuditRecord(""), "backup/last", func([]byte) ([]byte, error) {
 		return s.readLedgerTime().MarshalText()

@@ -39,9 +39,15 @@ func (b *loadBalancer) balanceShards(ctx context.Context) {
 	for _, answer := range callEveryServer(ctx, b.directoryCache, func(ctx context.Context, control serverpb.ControlServiceClient) (*serverpb.GetStatusResponse, error) {
 		return control.GetStatus(ctx, &serverpb.GetStatusRequest{})
 	}) {
-		if answer.err == nil {
-			reports[answer.name] = answer.response.Loads
+		if answer.err != nil {
+			continue
 		}
+		// A move of slots would abort the backup, whose own load must not count either.
+		if answer.response.IsCreatingBackup {
+			b.balancer = balance.Balancer{}
+			return
+		}
+		reports[answer.name] = answer.response.Loads
 	}
 	if !b.balancer.RecordRound(b.loadView(), reports) || !b.balancer.Rebalance(b.loadView().Edit()) {
 		return

@@ -29,6 +29,7 @@ func (s *controlService) GetStatus(_ context.Context, request *serverpb.GetStatu
 		CertificateExpiresAt: timestamppb.New(s.credentials.Certificate().NotAfter),
 		StartedAt:            timestamppb.New(s.startedAt),
 	}}
+	response.IsCreatingBackup = s.backupCount.Load() > 0
 	for shardID, group := range s.listGroups() {
 		groupStatus := group.Status()
 		shardStatus := &umbrav1.ShardStatus{Shard: shardID, Term: groupStatus.Term, CommitIndex: groupStatus.CommitIndex}

@@ -105,6 +105,7 @@ type Server struct {
 	data        *dataRelay
 	renewals    renewalLog
 	loadMonitor balance.Monitor
+	backupCount atomic.Int64 // CreateBackup calls in progress
 	isProbing   [directory.MaxShards]atomic.Bool
 
 	admission     *callAdmission
@@ -236,7 +237,7 @@ func (s *Server) registerServices() {
 	umbrav1.RegisterTokenServiceServer(s.gateway, &tokenService{directoryCache: s.directoryCache, ledgerClock: s.ledgerClock})
 	umbrav1.RegisterClusterServiceServer(s.gateway, &clusterService{Server: s})
 	umbrav1.RegisterBackupServiceServer(s.gateway, &backupService{
-		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, router: s.router, submissions: s.submissions, lifetime: s.lifetime,
+		directoryCache: s.directoryCache, ledgerClock: s.ledgerClock, router: s.router, submissions: s.submissions, lifetime: s.lifetime, backupCount: &s.backupCount,
 	})
 	backuppb.RegisterSnapshotServiceServer(s.gateway, &snapshotService{name: s.name, router: s.router})
 	enrollpb.RegisterEnrollServiceServer(s.gateway, &enrollService{Server: s})
