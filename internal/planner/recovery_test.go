@@ -164,6 +164,20 @@ func TestJobResumesFromNewestSurvivingPoint(t *testing.T) {
 	}
 }
 
+func TestLostCellKeepsItsPointThroughMaintenance(t *testing.T) {
+	d := newPointPlane(t)
+	id := d.submit("p0-c0", withLargeState)
+	savedWork := d.runAndRecordPoint(id)
+	d.silent["p0-c0"] = true
+	window := &pb.MaintenanceWindow{Start: d.now + 30*second, End: d.now + minute}
+	d.execute(&pb.Command{Kind: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Cell: "p0-c0", Window: window}}}, pb.Refusal_REFUSAL_NONE)
+
+	d.advance(2 * minute)
+	d.registerWithPoints("p0-c0", 1, 2)
+
+	d.expectResumedFrom(id, savedWork)
+}
+
 func TestDelayedCheckpointIsRefusedAfterLaterPoint(t *testing.T) {
 	d := newPointPlane(t)
 	id := d.submit("p0-c0", withLargeState)

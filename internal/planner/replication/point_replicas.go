@@ -48,13 +48,14 @@ func countMissingSpares(object *ledgerpb.Object, task *ledgerpb.Task, point *led
 	return missingCount
 }
 
-// isPointNeeded reports whether the replica must stay for the point that it holds. A cell that is lost and drained never returns.
+// isPointNeeded reports whether the replica must stay for the point that it holds.
+// A cell that is lost and drained never returns, unless a maintenance window has drained it.
 func (m *Manager) isPointNeeded(object *ledgerpb.Object, task *ledgerpb.Task, replica *ledgerpb.Replica) bool {
 	if ledger.FindPoint(task, replica.Point) == nil || !m.state.IsCurrent(replica) {
 		return false
 	}
 	cell := m.state.Cell(replica.Cell).Record
-	isGone := cell.Draining && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
+	isGone := cell.Draining && !cell.DrainsForMaintenance && cell.Liveness == ledgerpb.Liveness_LIVENESS_LOST
 	return !isGone && countMissingSpares(object, task, replica.Point, replica) > 0
 }
 
