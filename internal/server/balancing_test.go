@@ -1,10 +1,14 @@
 package server
 
 import (
+	"context"
 	"testing"
+
+	"google.golang.org/grpc"
 
 	umbrav1 "github.com/kobalt-orbital/umbra/api/umbra/v1"
 	"github.com/kobalt-orbital/umbra/internal/base/require"
+	"github.com/kobalt-orbital/umbra/internal/cluster/auth"
 	"github.com/kobalt-orbital/umbra/internal/cluster/provision"
 	"github.com/kobalt-orbital/umbra/internal/cluster/slot"
 )
@@ -29,4 +33,51 @@ func TestSlotsLeaveASaturatedShardWithoutAnOperator(t *testing.T) {
 	})
 	c.submitAll(requests)
 	c.requireEachTaskOnce(len(requests))
+}
+
+// blockedBackupStream blocks each Send until ctx ends.
+type blockedBackupStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s blockedBackupStream) Context() context.Context { return s.ctx }
+
+func (s blockedBackupStream) Send(*umbrav1.CreateBackupResponse) error {
+	<-s.ctx.Done()
+	return s.ctx.Err()
+}
+
+func TestSlotsMoveOnlyAfterABackupHasEnded(t *testing.T) {
+	t.Parallel()
+	c, ctx := startTestCluster(t, 2, provision.Options{ReplicaCount: 1}), t.Context()
+	c.publishCells("p0", "p1")
+	c.addShard(1, []string{"s1"}, "p2", "p3")
+	require.Value(c.operator.RebalanceSlots(ctx))
+	first, saturated := c.nodes["s0"].server, c.nodes["s1"].server
+	versionBefore := first.loadView().SlotTableVersion
+	backupCtx, endBackup := context.WithCancel(context.WithValue(ctx, callerKey{}, &caller{role: roleOperator, claims: &auth.Claims{}}))
+	defer endBackup()
+	service := &backupService{directoryCache: saturated.directoryCache, ledgerClock: saturated.ledgerClock, backupCount: &saturated.backupCount}
+	go service.CreateBackup(nil, blockedBackupStream{ctx: backupCtx}) //nolint:errcheck // endBackup cancels it.
+
+	saturated.admission.submissions.Adjust("flooding", maxSubmissions/2)
+	go saturated.admission.submissions.Acquire(ctx, "flooding", 1, 0) //nolint:errcheck // It ends with the test.
+	require.WaitUntil(t, "shard 1 is saturated", func() bool {
+		loads := saturated.loadMonitor.ListLoads()
+		return len(loads) == 1 && loads[0].Saturation > 0.75
+	})
+	balancer := &loadBalancer{directoryCache: first.directoryCache, isLeader: first.leadsFirstShard}
+	for range 30 {
+		balancer.balanceShards(ctx)
+	}
+	if version := first.loadView().SlotTableVersion; version != versionBefore {
+		t.Fatalf("SlotTableVersion = %d during the backup, expected %d", version, versionBefore)
+	}
+
+	endBackup()
+	require.WaitUntil(t, "slots have moved", func() bool {
+		balancer.balanceShards(ctx)
+		return first.loadView().SlotTableVersion > versionBefore
+	})
 }
