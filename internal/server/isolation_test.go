@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -40,6 +41,11 @@ func TestUnreadResponsesAreBoundedForEachTenant(t *testing.T) {
 	t.Parallel()
 	const pageBytes = 2 << 20
 	c, ctx := startTestCluster(t, 1, provision.Options{}), t.Context()
+	// On a slow host, the server would otherwise free the budget by closing the connection before the budget is full.
+	c.killServer("s0")
+	c.nodes["s0"].config.StalledResponseAge = time.Hour
+	c.startServer("s0")
+	c.waitUntilReady()
 	stalled := c.newCaller("tenant")
 	tasks, token := umbrav1.NewTaskServiceClient(stalled.connection), client.NewTokenOption(stalled.token)
 	request := &umbrav1.ListTasksRequest{PageSize: shardclient.MaxPageSize, Filter: &umbrav1.TaskFilter{}}

@@ -61,6 +61,8 @@ type Config struct {
 	ListenAddress string
 	// FeedBytes bounds each shard's change feed, from which watches resume. The default is store.DefaultFeedBytes.
 	FeedBytes int64
+	// StalledResponseAge is that of gateway.Config.
+	StalledResponseAge time.Duration
 	// Dial, Listen, Now and FS replace the system's network, wall clock and file system. Each is optional.
 	Dial   func(ctx context.Context, network, address string) (net.Conn, error)
 	Listen func(network, address string) (net.Listener, error)
@@ -124,11 +126,12 @@ func Start(config Config) (*Server, error) {
 		return nil, err
 	}
 	s.gateway = gateway.New(gateway.Config{
-		Credentials:       s.credentials,
-		UnaryInterceptor:  s.interceptUnary,
-		StreamInterceptor: s.interceptStream,
-		ServeRaw:          s.acceptRaftConnection,
-		Logger:            s.logger,
+		Credentials:        s.credentials,
+		UnaryInterceptor:   s.interceptUnary,
+		StreamInterceptor:  s.interceptStream,
+		StalledResponseAge: s.config.StalledResponseAge,
+		ServeRaw:           s.acceptRaftConnection,
+		Logger:             s.logger,
 	})
 	s.registerServices()
 	s.registerPages()

@@ -49,7 +49,7 @@ func TestStalledResponseLosesItsConnectionWhenItsAccountNeedsMemory(t *testing.T
 	if _, err := reading.chargeResponse(sizedMessage(1), 1); !errors.Is(err, errUnreadResponses) || stalled.connection.isClosed.Load() {
 		t.Fatalf("error = %v beside a recent response, expected errUnreadResponses and an open connection", err)
 	}
-	charge.chargedAt = time.Now().Add(-stalledResponseAge)
+	charge.chargedAt = time.Now().Add(-defaultStalledResponseAge)
 	if _, err := reading.chargeResponse(sizedMessage(1), 1); err != nil || !stalled.connection.isClosed.Load() {
 		t.Fatalf("error = %v beside a stalled response, expected none and a closed connection", err)
 	}

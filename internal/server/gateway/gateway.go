@@ -58,6 +58,8 @@ type Config struct {
 	StreamInterceptor grpc.StreamServerInterceptor
 	// ServeRaw serves and closes a RawProtocol connection.
 	ServeRaw func(*tls.Conn)
+	// StalledResponseAge is the age at which an unread response loses its connection, if its account needs the memory. The default is 10 s.
+	StalledResponseAge time.Duration
 	// NodeKeepalive, if set, replaces the keepalive of the connections that present a certificate.
 	NodeKeepalive keepalive.ServerParameters
 	Logger        *slog.Logger

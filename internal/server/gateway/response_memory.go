@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"time"
@@ -16,8 +17,8 @@ const (
 	responseOverheadBytes = 4 << 10
 	// connectExpansion covers the decoded message and the growing buffer of a Connect response.
 	connectExpansion = 4
-	// stalledResponseAge is the age at which a response loses its connection, if its account needs the memory.
-	stalledResponseAge = 10 * time.Second
+
+	defaultStalledResponseAge = 10 * time.Second
 )
 
 var errUnreadResponses = status.Error(codes.ResourceExhausted,
@@ -74,7 +75,8 @@ func (b *unreadResponses) add(charge *responseCharge) (isCharged bool, stalled *
 	}
 	charges := b.byAccount[charge.account]
 	if !charge.connection.gateway.memory.TryAcquire(memoryAccount{charge.account, true}, charge.byteCount) {
-		if oldest := charges.Front().Value.(*responseCharge); charge.chargedAt.Sub(oldest.chargedAt) >= stalledResponseAge {
+		oldest := charges.Front().Value.(*responseCharge)
+		if charge.chargedAt.Sub(oldest.chargedAt) >= cmp.Or(charge.connection.gateway.config.StalledResponseAge, defaultStalledResponseAge) {
 			stalled = oldest.connection
 		}
 		return false, stalled
