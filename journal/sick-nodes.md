@@ -61,3 +61,8 @@ A host that was suspended sees the same step as a fleet whose clocks jumped. Its
 
 Seed 2477 of the simulation found a leader that was elected at the wrong time and committed nothing before its clock returned. The ledger needed no
 rewind, but the planner's first tick stayed an hour away. Timers now restart whenever the clock steps back past them.
+
+Seed 4921 at eb8906b found a leader that was still an hour behind 20 s after the clocks had been corrected. All servers had restarted during the error,
+so the correction was itself a step. Each server timed that step alone, and a restart or a short jump of its own clock restarted its 15 s. Such faults could
+postpone the correction without bound, and servers followed it at different times. A pong now carries the age of a step that a majority shares, and a server
+with the same wall clock takes the greatest age. A server whose clock is wrong alone reports no age, so it shortens no other's delay.

@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"time"
+
+	"github.com/kobalt-orbital/umbra/internal/consensus/consensuspb"
+)
 
 const (
 	// maxClockOffset is the largest difference between two wall clocks that agree.
@@ -33,6 +37,7 @@ type clockMonitor struct {
 	// previousOrigin is the origin before the last step. A return to it needs no delay.
 	origin, previousOrigin int64
 	// step is the wall clock minus trusted time, if the two disagree, and has been so since steppedAt.
+	// Replicas with the same step take the earliest steppedAt, so that a fault of one does not restart the delay.
 	step, steppedAt time.Duration
 	// isConfirmed says that a majority has agreed with origin and none has disagreed since.
 	isConfirmed bool
@@ -48,6 +53,14 @@ func (c *clockMonitor) measureStep(wallOrigin int64) time.Duration {
 	return 0
 }
 
+// measureStepAge returns how long the present step has lasted, or 0 unless a majority shares it.
+func (c *clockMonitor) measureStepAge(now Instant) time.Duration {
+	if !c.isTrusted || c.step == 0 || (c.measureStep(now.getWallOrigin())-c.step).Abs() > maxClockOffset {
+		return 0
+	}
+	return now.Monotonic - c.steppedAt
+}
+
 // isStepRecent reports whether the present step may still be an error that is about to be corrected.
 func (c *clockMonitor) isStepRecent(now Instant) bool {
 	isReturn := time.Duration(now.getWallOrigin()-c.previousOrigin).Abs() <= maxClockOffset
@@ -58,11 +71,17 @@ func (c *clockMonitor) isStepRecent(now Instant) bool {
 type clockSample struct {
 	earliest, latest int64
 	takenAt          time.Duration // monotonic
+	stepAge          time.Duration // at takenAt
 }
 
-func (s *clockSample) record(wallUnixNanoseconds int64, sentAt, receivedAt time.Duration) {
+func (s *clockSample) record(pong *consensuspb.Pong, sentAt, receivedAt time.Duration) {
 	if receivedAt-sentAt <= maxClockRoundTrip {
-		*s = clockSample{wallUnixNanoseconds - int64(receivedAt), wallUnixNanoseconds - int64(sentAt), receivedAt}
+		*s = clockSample{
+			earliest: pong.GetWallUnixNanoseconds() - int64(receivedAt),
+			latest:   pong.GetWallUnixNanoseconds() - int64(sentAt),
+			takenAt:  receivedAt,
+			stepAge:  time.Duration(pong.GetClockStepAgeNanoseconds()),
+		}
 	}
 }
 
@@ -93,6 +112,9 @@ func (n *Node) checkClock(now Instant) {
 			agreeingCount = agreeingCount + 1
 			steppedCount = steppedCount + 1
 			peerStep = peer.pong.GetClockStepNanoseconds()
+			if peer.clock.stepAge > 0 {
+				clock.steppedAt = min(clock.steppedAt, peer.clock.takenAt-peer.clock.stepAge)
+			}
 		default:
 			agreeingCount++
 		}

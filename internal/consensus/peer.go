@@ -114,6 +114,8 @@ func (n *Node) answerPing(from *peer, request *consensuspb.Header, ping *consens
 		DiskHealthy:          n.isDiskHealthy(),
 		Membership:           n.newestMembership,
 		WriteNanoseconds:     int64(n.writes.recentDuration),
+
+		ClockStepAgeNanoseconds: int64(n.clock.measureStepAge(now)),
 	}
 	if match := n.getMatchIndex(from.name); match >= n.storage.base.Index && pong.Leading {
 		// Whatever a leader has not yet synced, it appended in its own term.
@@ -156,7 +158,7 @@ func (n *Node) acceptPong(from *peer, header *consensuspb.Header, pong *consensu
 	from.lastPongAt = n.uptime
 	from.roundTrip = min(roundTrip, electionTimeout)
 	from.isOutdated = false
-	from.clock.record(pong.GetWallUnixNanoseconds(), sentAt, now.Monotonic)
+	from.clock.record(pong, sentAt, now.Monotonic)
 	if !n.clock.isTrusted {
 		n.checkClock(now)
 	}

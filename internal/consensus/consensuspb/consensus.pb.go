@@ -471,9 +471,11 @@ type Pong struct {
 	// The sender's wall clock minus its trusted time.
 	ClockStepNanoseconds int64 `protobuf:"varint,15,opt,name=clock_step_nanoseconds,json=clockStepNanoseconds,proto3" json:"clock_step_nanoseconds,omitempty"`
 	// The sender has won a pre-vote, and is a candidate in term.
-	Candidate     bool `protobuf:"varint,16,opt,name=candidate,proto3" json:"candidate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Candidate bool `protobuf:"varint,16,opt,name=candidate,proto3" json:"candidate,omitempty"`
+	// How long a majority has had the step of clock_step_nanoseconds, or 0 if the sender knows of no such majority.
+	ClockStepAgeNanoseconds int64 `protobuf:"varint,17,opt,name=clock_step_age_nanoseconds,json=clockStepAgeNanoseconds,proto3" json:"clock_step_age_nanoseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Pong) Reset() {
@@ -618,6 +620,13 @@ func (x *Pong) GetCandidate() bool {
 	return false
 }
 
+func (x *Pong) GetClockStepAgeNanoseconds() int64 {
+	if x != nil {
+		return x.ClockStepAgeNanoseconds
+	}
+	return 0
+}
+
 // StepDown says that the sender no longer leads the term.
 type StepDown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -751,7 +760,7 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x10sent_nanoseconds\x18\x02 \x01(\x03R\x0fsentNanoseconds\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.umbra.consensus.MembershipR\n" +
-	"membership\"\xee\x04\n" +
+	"membership\"\xab\x05\n" +
 	"\x04Pong\x12)\n" +
 	"\x10ping_incarnation\x18\x01 \x01(\x06R\x0fpingIncarnation\x12#\n" +
 	"\rping_sequence\x18\x02 \x01(\x04R\fpingSequence\x122\n" +
@@ -774,7 +783,8 @@ const file_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x12+\n" +
 	"\x11write_nanoseconds\x18\x0e \x01(\x03R\x10writeNanoseconds\x124\n" +
 	"\x16clock_step_nanoseconds\x18\x0f \x01(\x03R\x14clockStepNanoseconds\x12\x1c\n" +
-	"\tcandidate\x18\x10 \x01(\bR\tcandidate\"\x1e\n" +
+	"\tcandidate\x18\x10 \x01(\bR\tcandidate\x12;\n" +
+	"\x1aclock_step_age_nanoseconds\x18\x11 \x01(\x03R\x17clockStepAgeNanoseconds\"\x1e\n" +
 	"\bStepDown\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\"\x1f\n" +
 	"\tSuspicion\x12\x12\n" +

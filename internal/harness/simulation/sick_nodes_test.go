@@ -249,3 +249,48 @@ func TestLedgerTimeRecoversFromStepThatReachedIt(t *testing.T) {
 		})
 	}
 }
+
+// TestDelayOfClockStepSurvivesFaultsOfSingleServers corrects all clocks after trusted time has followed their error,
+// and then interrupts each server in turn, so that none observes the correction for 15 s itself.
+func TestDelayOfClockStepSurvivesFaultsOfSingleServers(t *testing.T) {
+	for name, interrupt := range map[string]func(c scriptedCluster, victim *server){
+		"restart": func(_ scriptedCluster, victim *server) {
+			victim.crash(false)
+			victim.start()
+		},
+		"clock jump": func(c scriptedCluster, victim *server) {
+			victim.clockOffset = 2 * time.Hour
+			c.runFor(200 * time.Millisecond)
+			victim.clockOffset = 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, loopbackLatency, func(c scriptedCluster, _ *replica) {
+				repair := c.stepClocks(-time.Hour, time.Minute)
+				for _, server := range c.servers {
+					server.crash(true)
+				}
+				for _, server := range c.servers {
+					server.start()
+				}
+				c.runFor(2 * time.Second)
+				repair()
+				correctedAt := c.Now()
+				requireClockError := func(elapsed, expected time.Duration) {
+					c.runFor(correctedAt + elapsed - c.Now())
+					for _, server := range c.servers {
+						clockError := server.replicas[0].Node.Now().Sub(c.getTrueTime())
+						c.require((clockError-expected).Abs() <= maxClockError,
+							"clock error of %s = %v at %v after the correction, expected %v", server.name, clockError, elapsed, expected)
+					}
+				}
+				for _, server := range c.servers {
+					c.runFor(2 * time.Second)
+					interrupt(c, server)
+				}
+				requireClockError(14*time.Second, -time.Hour)
+				requireClockError(16*time.Second, 0)
+			})
+		})
+	}
+}
