@@ -66,3 +66,6 @@ Seed 4921 at eb8906b found a leader that was still an hour behind 20 s after the
 so the correction was itself a step. Each server timed that step alone, and a restart or a short jump of its own clock restarted its 15 s. Such faults could
 postpone the correction without bound, and servers followed it at different times. A pong now carries the age of a step that a majority shares, and a server
 with the same wall clock takes the greatest age. A server whose clock is wrong alone reports no age, so it shortens no other's delay.
+
+The same cause had an opposite effect. A server whose clock had been wrong alone for 15 s followed it as soon as a majority made the same error, and could then
+lead with that time. Its delay now starts only when a majority no longer contradicts it.

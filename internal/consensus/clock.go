@@ -100,6 +100,8 @@ func (n *Node) checkClock(now Instant) {
 	// steppedCount is the part of agreeingCount whose trusted time has not followed the wall clock either.
 	// If that is a minority, it is this replica's monotonic clock that is wrong, as after a suspension of its host.
 	var agreeingCount, steppedCount, disagreeingCount int
+	// refutingCount is the part of disagreeingCount whose clocks are trusted and have not stepped.
+	var refutingCount int
 	var peerStep int64
 	for _, name := range voters {
 		switch peer := n.peers.getPeer(name); {
@@ -108,6 +110,9 @@ func (n *Node) checkClock(now Instant) {
 		case peer.clock == clockSample{} || now.Monotonic-peer.clock.takenAt > peerTimeout:
 		case !peer.clock.agreesWith(origin):
 			disagreeingCount++
+			if peer.pong.GetClockTrusted() && peer.pong.GetClockStepNanoseconds() == 0 {
+				refutingCount++
+			}
 		case peer.pong.GetClockStepNanoseconds() != 0:
 			agreeingCount = agreeingCount + 1
 			steppedCount = steppedCount + 1
@@ -119,9 +124,14 @@ func (n *Node) checkClock(now Instant) {
 			agreeingCount++
 		}
 	}
+	majority := computeMajority(len(voters))
+	if refutingCount >= majority {
+		// The delay of a step does not run while only a minority has it.
+		clock.steppedAt = now.Monotonic
+	}
 	drift := time.Duration(origin - clock.origin)
 	isTrusted := clock.isConfirmed && step == 0
-	switch majority := computeMajority(len(voters)); {
+	switch {
 	case agreeingCount >= majority && isTrusted:
 		clock.origin += int64(max(-maxSlewPerTick, min(drift, maxSlewPerTick)))
 	case steppedCount >= majority && clock.isStepRecent(now):

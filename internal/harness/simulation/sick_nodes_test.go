@@ -276,21 +276,36 @@ func TestDelayOfClockStepSurvivesFaultsOfSingleServers(t *testing.T) {
 				c.runFor(2 * time.Second)
 				repair()
 				correctedAt := c.Now()
-				requireClockError := func(elapsed, expected time.Duration) {
-					c.runFor(correctedAt + elapsed - c.Now())
-					for _, server := range c.servers {
-						clockError := server.replicas[0].Node.Now().Sub(c.getTrueTime())
-						c.require((clockError-expected).Abs() <= maxClockError,
-							"clock error of %s = %v at %v after the correction, expected %v", server.name, clockError, elapsed, expected)
-					}
-				}
 				for _, server := range c.servers {
 					c.runFor(2 * time.Second)
 					interrupt(c, server)
 				}
-				requireClockError(14*time.Second, -time.Hour)
-				requireClockError(16*time.Second, 0)
+				c.runFor(correctedAt + 14*time.Second - c.Now())
+				c.requireClockError(-time.Hour)
+				c.runFor(2 * time.Second)
+				c.requireClockError(0)
 			})
 		})
+	}
+}
+
+func TestDelayOfClockStepStartsOnceMajorityHasIt(t *testing.T) {
+	runScript(t, loopbackLatency, func(c scriptedCluster, leader *replica) {
+		leader.server.clockOffset = time.Hour
+		c.runFor(20 * time.Second)
+		c.stepClocks(time.Hour, time.Minute)
+		c.runFor(14 * time.Second)
+		c.requireClockError(0)
+		c.runFor(2 * time.Second)
+		c.requireClockError(time.Hour)
+	})
+}
+
+// requireClockError checks every server's trusted time minus the true time.
+func (c scriptedCluster) requireClockError(expected time.Duration) {
+	c.t.Helper()
+	for _, server := range c.servers {
+		clockError := server.replicas[0].Node.Now().Sub(c.getTrueTime())
+		c.require((clockError-expected).Abs() <= maxClockError, "clock error of %s = %v, expected %v", server.name, clockError, expected)
 	}
 }
