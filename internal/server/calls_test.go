@@ -23,6 +23,10 @@ func (c *testCluster) recordAttempt(call func(operator *client.Client)) (deliver
 	attempts := make(chan func() (proto.Message, error), 1)
 	operator := require.Value(client.New(c.config, client.Options{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(
 		func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			// The client makes this call by itself, in the background.
+			if method == umbrav1.ClusterService_ListRevokedServers_FullMethodName {
+				return invoke(ctx, method, request, response, connection, options...)
+			}
 			delayedResponse := proto.Clone(response.(proto.Message))
 			select {
 			case attempts <- func() (proto.Message, error) {
