@@ -73,6 +73,35 @@ Holding nothing while most standard work can wait raised a short overload from 0
 - **Letting standard tasks drop young batch jobs** gained 0.002 to 0.009 of standard work, and nothing once load was held.
 - **Counting a class's own arrivals** raised warned rejections from 0.71 to 0.81, but only 23% of the warnings were then right.
 
+## More postponement: goodput for planner time
+
+We tried to regain the lost goodput at no cost in planner time, and did not. Of about twenty constants and rules, only more postponement by urgent tasks gained clearly.
+Two designs were tuned on seeds 1 to 3, and neither is in the planner:
+
+- **More probes** sets `preemptionProbeCount` to 16, `preemptingSizeClasses` to 4 and `reservationLeadPercent` to 5. On the tuning seeds the size classes gained 0.002, and all three 0.007.
+- **Sorted probes** has the last two of those, but keeps 8 probes. It tries the sampled cells with the most free energy before the deadline first, and after two
+  cells skips those with under half of the task's work free. In a long backlog, the search for an advance reservation tries 8 cells instead of 32.
+
+Each cell has the present planner, more probes and sorted probes, on 640 cells except for `overload`. The first row is the mean of seeds 101 to 104, and the others are single runs of seed 101.
+The machine was busy, so the cost is the planner's CPU time over that of the rest of the evaluator's loop, from `--cpu-profile`. It varies by about a tenth between runs.
+
+| Scenario | Goodput | Standard work | Cost |
+| --- | --- | --- | --- |
+| `wave` | 0.947, 0.953, 0.949 | 0.902, 0.908, 0.906 | 1.62, 1.85, 1.76 |
+| `wave --flat` | 0.964, 0.967, 0.969 | 0.96, 0.97, 0.97 | 1.6, 1.7, 1.7 |
+| `stampede` | 0.925, 0.934, 0.930 | 0.72, 0.74, 0.74 | 1.3, 1.8, 1.7 |
+| `overload` | 0.937, 0.938, 0.937 | 0.90, 0.90, 0.90 | 3.0, 3.1, 3.0 |
+| `wave --heat-cuts 0.75` | 0.881, 0.886, 0.887 | 0.85, 0.86, 0.86 | 1.8, 1.9, 2.1 |
+| `wave --pinned 0.7` | 0.884, 0.888, 0.885 | 0.73, 0.74, 0.73 | 2.0, 3.1, 2.4 |
+| `wave --oscillating 0.5` | 0.911, 0.916, 0.916 | 0.85, 0.86, 0.86 | 1.9, 2.3, 2.2 |
+| `wave --open-ended` | 0.825, 0.822, 0.829 | 0.61, 0.61, 0.61 | 1.2, 1.1, 1.1 |
+
+More probes regain the wave's goodput for a seventh more planner time, and for half more with pinned tasks. Sorted probes gained 0.005 at no cost
+on the tuning seeds, but only 0.002 on fresh ones, where they also cost more.
+
+These changed goodput by no more than the noise of 0.003, on three waves of 160 cells: letting batch tasks postpone or relocate jobs while many standard tasks wait,
+filling by energy or by power alone, longer leads, holding less load, another urgency margin, and a smaller margin in a long backlog.
+
 ## What remains
 
 **Goodput.** In the middle of a run both planners draw the same 98 to 99% of the budget. The loss is in the last 10 s, after the arrivals end: 90% and 41% of the
