@@ -64,9 +64,11 @@ class ProgramWorkload(Workload):
         }
 
     def run_workers(self, mode: str) -> None:
-        program, step_count = mode or "process", self.random.choice([40, 100])
+        program = mode or "process"
+        # The engine's slow forks make a step take about 1 s, which is three times as long as without it.
+        step_count = 40 if program == "process" else self.random.choice([40, 100])
         expected = compute_undisturbed_result(program, step_count)
-        spec = self.build_program_spec(f"workers-{mode or 'default'}", WORKER_SCRIPT, step_count // 2, [expected])
+        spec = self.build_program_spec(f"workers-{mode or 'default'}", WORKER_SCRIPT, 50, [expected])
         spec["exec"]["env"] = {"PROGRAM": program, "STEP_COUNT": str(step_count), "STEP_SECONDS": "0.3"}
         spec["exec"]["env"]["CHECKPOINT"] = "umbra job checkpoint"
         spec["checkpointMode"] = f"CHECKPOINT_MODE_{(mode or 'unspecified').upper()}"
