@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kobalt-orbital/umbra/internal/ledger"
 	pb "github.com/kobalt-orbital/umbra/internal/ledger/ledgerpb"
 )
 
@@ -76,5 +77,38 @@ func TestJobThatItsHolderCanTakeMovesBeforeOneThatMustBeSentWhole(t *testing.T) 
 	first, second := d.state.Task(small).Move, d.state.Task(large).Move
 	if first.GetAttempt() >= second.GetAttempt() || !slices.Contains(d.listHolders(small), first.GetTarget()) {
 		t.Errorf("moves = %v and %v, expected the first to be earlier, and to one of %v", first, second, d.listHolders(small))
+	}
+}
+
+func TestJobThatExitsDuringOneCopyMoveCommitsItsResult(t *testing.T) {
+	d := newPointPlane(t)
+	id := d.submit("p0-c0")
+	d.publish("p0-c0", true)
+	move := d.state.Task(id).Move
+	if len(move.GetChain()) != 1 {
+		t.Fatalf("move = %v, expected a chain of 1", move)
+	}
+	for _, replica := range d.state.Object(id).Replicas {
+		if replica.Cell != "p0-c0" && replica.Cell != move.Chain[0] {
+			d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_ReplicaFailure{ReplicaFailure: &pb.ReplicaFailureReport{
+				ObjectId: id, FailedCell: replica.Cell,
+			}}}, pb.Refusal_REFUSAL_NONE)
+		}
+	}
+
+	// An agent sends a result to every active replica, and never completes the move of an instance that has exited.
+	exit := &pb.ExitReport{
+		Instance: &pb.Instance{TaskId: id, Epoch: 1},
+		Result:   &pb.Checkpoint{Content: &pb.Content{Epoch: 1, Sequence: 1, ResultTree: []byte("result"), ResultBytes: 100}},
+	}
+	for _, replica := range d.state.Object(id).Replicas {
+		if !replica.Retiring {
+			exit.Receipts = append(exit.Receipts, &pb.Receipt{Cell: replica.Cell, Grant: replica.Grant})
+		}
+	}
+	d.report(&pb.Report{Cell: "p0-c0", Kind: &pb.Report_Exit{Exit: exit}}, pb.Refusal_REFUSAL_NONE)
+
+	if task := d.state.Task(id); ledger.IsStarted(task) || len(d.listHolders(id)) < ledger.RequiredCopies {
+		t.Errorf("task = %v with holders %v, expected it to finish with %d copies", task, d.listHolders(id), ledger.RequiredCopies)
 	}
 }
