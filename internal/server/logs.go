@@ -92,7 +92,7 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 		if r.follow {
 			pollCount = logPollsPerQuery
 		}
-		if ledger.IsStarted(task) && r.relayInstance(ctx, object, task.Cell, task.Epoch, pollCount) == nil {
+		if ledger.IsStarted(task) && r.relayInstance(ctx, object, task.Cell, task.Epoch, task.Epoch, pollCount) == nil {
 			return false, nil
 		}
 		if ledger.CompareVersions(object.Content, r.relayedContent) > 0 {
@@ -110,8 +110,9 @@ func (r *logRelay) relayAvailable(ctx context.Context) (isFinished bool, err err
 	return isFinished, err
 }
 
-// relayInstance sends the logs that a cell has of the instance with the given epoch, and looks for more pollCount-1 times.
-func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch uint64, pollCount int) error {
+// relayInstance sends the logs that a cell has of the instance with the given epoch,
+// up to those of lastEpoch, and looks for more pollCount-1 times.
+func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell string, epoch, lastEpoch uint64, pollCount int) error {
 	tree, err := r.newTransport().OpenLogs(ctx, object.getPeer(cell), checkpoint.ObjectID(object.Id), epoch, peer.RelayPriority)
 	if err != nil {
 		return err
@@ -123,7 +124,7 @@ func (r *logRelay) relayInstance(ctx context.Context, object *storedObject, cell
 			err = checkpoint.ErrNotFound
 		}
 		if err == nil {
-			err = r.relaySegments(tree, "", fileSizes, epoch)
+			err = r.relaySegments(tree, "", fileSizes, lastEpoch)
 		}
 		if err != nil || pollCount == 1 {
 			return err

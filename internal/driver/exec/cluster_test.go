@@ -58,6 +58,8 @@ func TestJobsOnCluster(t *testing.T) {
 		{"preempted job keeps its logs", testLogsOfPreemptedJob},
 		{"drained cell keeps logs, and their loss is named", testLogsOfDrainedCell},
 		{"logs continue after the agent is killed", testAgentRestart},
+		{"logs of a moved job survive its receiver's power loss", testLogsAfterPowerLoss},
+		{"logs continue after a lost disk", testLogsAfterLostDisk},
 		{"upload survives the loss of its cell and its server", testUploadFailover},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(jobTest{t, cluster}) })
