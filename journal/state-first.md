@@ -31,6 +31,8 @@ On six virtual machines, `bench/evacuate` ran once for each row. Plain TCP carri
 | Now | After 6 s, with four jobs there | 14.02 | 3.60 GB | 0.77 s |
 
 The four jobs resumed on that machine 2 s later and found their states intact. That outage was not among the gaps in their logs, for a reason that is not known.
+We suspected that `ReadLogs` loses the epochs after a lost one. It does not, on a local cluster with the same sequence (`testLogsAfterPowerLoss`).
+That test found two other faults, both fixed: a dropped restored file hid an earlier epoch, and an epoch with no file left was not named as missing.
 
 In the first table, the load differed too much between those runs to give the order's own gain.
 
