@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -106,7 +107,7 @@ func splitByContent(file []byte) (chunks [][]byte) {
 	splitter.SetAverageBits(13)
 	for {
 		chunk, err := splitter.Next(nil)
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return chunks
 		}
 		chunks = append(chunks, getValue(chunk, err).Data)
