@@ -33,7 +33,7 @@ const (
 	minShortBacklog = 16
 	// In a long backlog a task is urgent, and reserves, from reservationLeadPercent of its duration before its expiry.
 	// An earlier reservation would take the near future from more urgent tasks. A cell must drain for a large task.
-	reservationLeadPercent = 10
+	reservationLeadPercent = 5
 	largeLeadPercent       = 80
 	// An urgent standard task that the plan has not selected reserves too, while fewer than entitledBacklogFactor
 	// short backlogs of standard tasks wait. A batch task does so while the fleet holds no load for those.
@@ -101,12 +101,12 @@ const (
 const (
 	// preemptionProbeCount bounds the cells on which one attempt tries to preempt, except for a large task that is
 	// critical, has work to lose or relocates others. maxPreemptionCost ends it among cells with very many tasks.
-	preemptionProbeCount = 8
+	preemptionProbeCount = 16
 	maxPreemptionCost    = 3 * commit.TickCost
 	// maxPreemptionRounds bounds how often a task is fitted again around the jobs that could not yield.
 	maxPreemptionRounds = 3
 	// An urgent task may postpone others if it is at most preemptingSizeClasses below a large one.
-	preemptingSizeClasses = 2
+	preemptingSizeClasses = 4
 	// A task with precedence preempts others only to gain more than its duration over minGainDivisor.
 	minGainDivisor = 20
 	// maxPostponedVersion is the decision version from which a job is no longer postponed for ordinary tasks.
