@@ -193,6 +193,32 @@ func TestEngineStopsItsJobWhilePausedOrSuspended(t *testing.T) {
 	requireProgress()
 }
 
+func TestSaveIsNotMeteredAsTheJobsCPUTime(t *testing.T) {
+	t.Parallel()
+	j := startProcessScript(t, `head -c 100000000 /dev/urandom > /tmp/data; echo waiting; exec sleep 1000`, func(spec *ledgerpb.Spec) { spec.MemoryBytes = 1 << 30 })
+	j.waitForOutput("waiting")
+	measureCPUTime := func() time.Duration {
+		metered := j.Instance.(driver.Metered)
+		usage, _ := metered.GetUsage()
+		for range 2 {
+			age := usage.Age
+			require.WaitUntil(t, "the usage is measured again", func() bool { usage, _ = metered.GetUsage(); return usage.Age > age })
+		}
+		return usage.CPUTime
+	}
+	before := measureCPUTime()
+	for range 5 {
+		j.pause()
+		if image, failure := j.describeImage(); image == nil {
+			t.Fatalf("the save failed: %s", failure)
+		}
+		j.Resume()
+	}
+	if increase := measureCPUTime() - before; increase > before/8 {
+		t.Errorf("the CPU time of a sleeping job rose by %v over 5 saves, expected under an eighth of the %v that filling its memory took", increase, before)
+	}
+}
+
 func TestEngineEnforcesLimits(t *testing.T) {
 	t.Parallel()
 	for script, expected := range map[string]string{

@@ -42,6 +42,8 @@ type engine struct {
 	// isStopRequested is set from freeze to thaw.
 	isStopRequested bool
 	failure         error
+	// kernelTime is the CPU time of the engine's kernel, apart from pausedTime, which it used while the job was paused.
+	kernelTime, pausedTime time.Duration
 	// memoryFiles is the paths in /proc of the job's memory, once the job runs.
 	memoryFiles atomic.Pointer[[]string]
 }
@@ -138,7 +140,9 @@ func (e *engine) setPaused(isPaused bool) {
 		control := gvisor.Control(gvisor.SocketPath)
 		if isPaused {
 			e.failure = control.Pause(ctx)
+			e.measureKernel()
 		} else {
+			e.measureKernel()
 			e.failure = control.Resume(ctx)
 		}
 		e.isPaused = isPaused && e.failure == nil
@@ -179,13 +183,18 @@ func (e *engine) measureMemory() (totalBytes, chargedBytes int64) {
 	return totalBytes, totalBytes - guestMarginBytes
 }
 
-// measureOverhead returns the CPU time of the engine's kernel.
-func (e *engine) measureOverhead() time.Duration {
+// measureKernel updates kernelTime and pausedTime. A paused job runs nothing, so
+// pausedTime is that of saves, which are the agent's work like any other capture.
+func (e *engine) measureKernel() {
 	if !e.isRunning {
-		return 0
+		return
 	}
-	overhead, _ := readProcessClock(gvisor.ReadProcessID())
-	return overhead
+	clock, _ := readProcessClock(gvisor.ReadProcessID()) // A kernel that has exited reads as 0.
+	if increase := max(0, clock-e.kernelTime-e.pausedTime); e.isPaused {
+		e.pausedTime += increase
+	} else {
+		e.kernelTime += increase
+	}
 }
 
 // SaveImage has the engine of a paused sandbox write the files of an image. See [gvisor.Control.Save].

@@ -73,6 +73,7 @@ type supervisor struct {
 	memory  memoryMeter
 	storage storageMeter
 	cpu     cpuMeter
+	cpuTime time.Duration // the job's part of cpu.total
 	budget  cpuBudget
 	// stopNumber is 0 while the job may run, and counts its stops otherwise. One measurement holds for a whole stop.
 	stopNumber              atomic.Uint64
@@ -137,14 +138,26 @@ func (s *supervisor) sendEvent(e event) {
 func (s *supervisor) measureUsage() *driver.Usage {
 	if stopNumber := s.stopNumber.Load(); stopNumber == 0 || stopNumber != s.measuredStop {
 		s.measuredStop = stopNumber
-		s.cpu.measure()
+		s.measureCPU()
 	}
 	s.reportedAt = readMonotonicClock()
-	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpu.total, PeakMemoryBytes: s.memory.peakBytes.Load()}
+	usage := &driver.Usage{Age: s.reportedAt - s.createdAt, CPUTime: s.cpuTime, PeakMemoryBytes: s.memory.peakBytes.Load()}
 	if s.engine != nil {
-		usage.EngineTime = s.engine.measureOverhead()
+		usage.EngineTime = s.engine.kernelTime
 	}
 	return usage
+}
+
+// measureCPU updates cpuTime, and returns the number of the job's threads.
+func (s *supervisor) measureCPU() (threadCount int) {
+	threadCount = s.cpu.measure()
+	jobTime := s.cpu.total
+	if s.engine != nil {
+		s.engine.measureKernel()
+		jobTime -= s.engine.pausedTime
+	}
+	s.cpuTime = max(s.cpuTime, jobTime)
+	return threadCount
 }
 
 func (s *supervisor) superviseJob() Exit {
@@ -209,8 +222,8 @@ func (s *supervisor) checkBudget() (hasBudget bool, delay time.Duration) {
 		s.budget = cpuBudget{}
 		return true, math.MaxInt64
 	}
-	threadCount := s.cpu.measure()
-	s.budget.recordUsage(startedAt, s.cpu.total, sustainedCoreShare*s.directive.CoreLimit)
+	threadCount := s.measureCPU()
+	s.budget.recordUsage(startedAt, s.cpuTime, sustainedCoreShare*s.directive.CoreLimit)
 	delay = s.budget.computeDelay(min(threadCount, runtime.NumCPU()))
 	return !s.budget.isExhausted, max(delay, cpuCheckCostRatio*(readMonotonicClock()-startedAt))
 }
