@@ -76,13 +76,13 @@ Holding nothing while most standard work can wait raised a short overload from 0
 ## More postponement: goodput for planner time
 
 We tried to regain the lost goodput at no cost in planner time, and did not. Of about twenty constants and rules, only more postponement by urgent tasks gained clearly.
-Two designs were tuned on seeds 1 to 3, and neither is in the planner:
+Two designs were tuned on seeds 1 to 3, and the planner has the first, since goodput matters more than planner time. The tuning before it is at d5624c1:
 
 - **More probes** sets `preemptionProbeCount` to 16, `preemptingSizeClasses` to 4 and `reservationLeadPercent` to 5. On the tuning seeds the size classes gained 0.002, and all three 0.007.
 - **Sorted probes** has the last two of those, but keeps 8 probes. It tries the sampled cells with the most free energy before the deadline first, and after two
   cells skips those with under half of the task's work free. In a long backlog, the search for an advance reservation tries 8 cells instead of 32.
 
-Each cell has the present planner, more probes and sorted probes, on 640 cells except for `overload`. The first row is the mean of seeds 101 to 104, and the others are single runs of seed 101.
+Each cell has the tuning before, more probes and sorted probes, on 640 cells except for `overload`. The first row is the mean of seeds 101 to 104, and the others are single runs of seed 101.
 The machine was busy, so the cost is the planner's CPU time over that of the rest of the evaluator's loop, from `--cpu-profile`. It varies by about a tenth between runs.
 
 | Scenario | Goodput | Standard work | Cost |
