@@ -117,4 +117,5 @@ These describe the commits that they name.
 | The cost of each command and method | [interface-timings](interface-timings.md) |
 | The design review before 0.1.0 | [design-review](design-review.md) |
 | The audit of 0.1.0 | [release-audit](release-audit.md) |
+| The audit of the mechanisms after 0.1.0 | [audit-after-0.1.0](audit-after-0.1.0.md) |
 | Every figure of 0.1.0 | [measurements-0.1.0](measurements-0.1.0.md) |
