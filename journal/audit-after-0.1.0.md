@@ -51,7 +51,8 @@ A full cell was metered at 1,200.375 W under a limit of 1,200 W, for 0.28 s, 8 s
 on that cell had just saved recovery points. The engine saves an image whatever the job's power share, and the meter counts that CPU time as the job's, above its grant of 0 W.
 
 That cause is inferred from the history and the code. One attempt to reproduce it, which evacuated a suspended job of 900 MB, metered no excess. The meter averages over 4 s, and
-that instance may have ended sooner. A fix must either grant power to a save, or count it as the agent's work, like a capture in the other modes.
+that instance may have ended sooner. 1da6b85, which followed the runs, counts a save as the agent's work, like a capture in the other modes. It changes what is metered, and
+not what a save draws. The audit was not repeated on it.
 
 ## Not exercised
 
