@@ -31,7 +31,11 @@ const (
 
 // listProcessPrograms returns programs that save nothing for a resume. SQLite is nearly always within a transaction.
 func listProcessPrograms() (programs []program) {
-	for _, fileName := range []string{"pipeline.sh", "threads.py", compiledProgram, "xz.sh", "sqlite.py"} {
+	fileNames := []string{compiledProgram, "pipeline.sh", "threads.py", "xz.sh", "sqlite.py"}
+	if hasFewCores() { // All of them would not reach their first checkpoints before the faults.
+		fileNames = fileNames[:1]
+	}
+	for _, fileName := range fileNames {
 		name, _, _ := strings.Cut(fileName, ".")
 		programs = append(programs, program{name + "-process", fileName, map[string]string{
 			"STEP_COUNT": fmt.Sprint(processStepCount), "STEP_SECONDS": fmt.Sprint(programStepSeconds), "JOURNAL_MODE": "DELETE",
@@ -69,7 +73,7 @@ func (p program) runOnHost(t *testing.T, inputDirectory string) *programResult {
 }
 
 func TestRealProgramsGiveUndisturbedOutputsInProcessMode(t *testing.T) {
-	t.Parallel()
+	runInParallelOnManyCores(t)
 	_, sandboxErr := exec.New(exec.Config{})
 	_, _, engineErr := gvisor.Find()
 	sandboxtest.SkipIfUnavailable(t, errors.Join(sandboxErr, engineErr, osexec.Command(pythonPath, "-c", "import numpy").Run()))
