@@ -73,6 +73,28 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(proxy.close)
         return self.connect_to([proxy.endpoint]), proxy
 
+    def test_operator_takes_a_cell_out_of_service(self) -> None:
+        operator = self.enterContext(
+            umbra.Client(self.config["endpoints"], self.config["ca_file"], self.config["operator_token"])
+        )
+        cell = "p1-c1"
+        for call, state in [
+            (operator.cordon_cell, "CORDONED"),
+            (operator.restore_cell, "READY"),
+            (operator.drain_cell, "DRAIN"),
+            (operator.restore_cell, "READY"),
+        ]:
+            call(cell)
+            self.assertIn(f"CELL_STATE_{state}", operator.get_cell(cell)["state"])
+        operator.schedule_maintenance(cell, timedelta(hours=10), timedelta(hours=11))
+        self.assertIn("maintenanceWindows", operator.get_cell(cell))
+        operator.cancel_maintenance(cell)
+        self.assertNotIn("maintenanceWindows", operator.get_cell(cell))
+        with self.assertRaisesRegex(umbra.UmbraError, "failed_precondition"):
+            operator.retire_cell(cell)
+        with self.assertRaisesRegex(umbra.UmbraError, "permission_denied"):
+            self.client.cordon_cell(cell)
+
     def test_submit_is_idempotent_and_errors_have_codes(self) -> None:
         spec = replace(SPEC, duration=timedelta(minutes=5))
         first, retry = self.client.submit("once", spec), self.client.submit("once", spec)

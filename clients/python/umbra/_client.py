@@ -334,6 +334,37 @@ class Client:
                 )
         return tasks + map_concurrently(self.get_task, set(request_ids) - {task.request_id for task in tasks})
 
+    def get_cell(self, cell: str) -> Message:
+        """Return the API's JSON of a cell. This and the other calls on cells need an operator's token."""
+        message: Message = self._transport.call("FleetService/GetCell", {"cell": cell})["cell"]
+        return message
+
+    def cordon_cell(self, cell: str) -> None:
+        """Start no more jobs on the cell, and leave its running jobs there."""
+        self._transport.call("FleetService/CordonCell", {"cell": cell})
+
+    def drain_cell(self, cell: str) -> None:
+        """Start to move the cell's jobs and copies to other cells."""
+        self._transport.call("FleetService/DrainCell", {"cell": cell})
+
+    def restore_cell(self, cell: str) -> None:
+        """End a cordon or a drain."""
+        self._transport.call("FleetService/RestoreCell", {"cell": cell})
+
+    def retire_cell(self, cell: str) -> None:
+        """Remove a dead cell from the fleet."""
+        self._transport.call("FleetService/RetireCell", {"cell": cell})
+
+    def schedule_maintenance(self, cell: str, start: datetime | timedelta, end: datetime | timedelta) -> None:
+        """Book a window in which the cell runs no job. A timedelta counts from now."""
+        now = datetime.now(UTC)
+        window = {"start": format_time("start", start, now), "end": format_time("end", end, now)}
+        self._transport.call("FleetService/ScheduleMaintenance", {"cell": cell, "window": window})
+
+    def cancel_maintenance(self, cell: str) -> None:
+        """Remove all of the cell's maintenance windows."""
+        self._transport.call("FleetService/CancelMaintenance", {"cell": cell})
+
     def upload(self, path: StrPath, name: str | None = None, *, on_progress: ProgressCallback | None = None) -> str:
         """Store a file or a directory as an artifact, and return its name once it is replicated.
 
