@@ -66,3 +66,11 @@ Their own run also failed on two cores shared with other work; two idle cores ha
 
 On seven separate machines, with agents that were not root, the same five jobs each passed through a power loss that dropped unsynced writes, a drain, and the destruction
 of their machine. Each started once, and its output had the digest of a run without the engine. That was one run, before the last two changes of the table above.
+
+## Saves and the meter
+
+A save ran in the engine's kernel, so it counted against the paused job's grant, core limit and usage, whereas a capture in the other modes is the agent's
+unmetered work. The kernel's time during a pause is now left out. Five saves of a sleeping job with 100 MB added 0.86 to 0.98 s to its CPU time before, and 0.04 to 0.07 s after.
+
+This narrows what P2's meter sees, and does not lower what a save draws. Giving saves their own power in the agent's budget would, and is not built.
+It may also not explain [the audit's finding](audit-after-0.1.0.md#open): the supervisor measures a stopped job once, so a late stop could give the same reading.
