@@ -42,14 +42,7 @@ func (c *timestampCache) convertTime(unixMilliseconds int64) *timestamppb.Timest
 	return ToTimestamp(unixMilliseconds)
 }
 
-// ToAPITask returns task as it is at the ledger time now.
-func ToAPITask(task *ledgerpb.Task, now int64) *umbrav1.Task {
-	converted := ToAPITaskWithoutSpec(task, now)
-	converted.Spec = ToAPISpec(task.Spec)
-	return converted
-}
-
-// ToAPITaskWithoutSpec is ToAPITask for a caller that has just sent the spec.
+// ToAPITaskWithoutSpec returns task as it is at the ledger time now. ToAPISpec converts its spec.
 func ToAPITaskWithoutSpec(task *ledgerpb.Task, now int64) *umbrav1.Task {
 	now = max(now, task.Decision.GetDecidedAt())
 	block := &taskBlock{}

@@ -17,7 +17,9 @@ func TestTaskWithTimesAfterTheYear9999HasAJSONForm(t *testing.T) {
 			Decision:    &ledgerpb.Decision{WindowStart: time, WindowEnd: time, SuggestedDeadline: time},
 			Reservation: segments, Move: &ledgerpb.Move{Reservation: segments},
 		}
-		if _, err := protojson.Marshal(ToAPITask(task, 1)); err != nil {
+		converted := ToAPITaskWithoutSpec(task, 1)
+		converted.Spec = ToAPISpec(task.Spec)
+		if _, err := protojson.Marshal(converted); err != nil {
 			t.Errorf("time=%d: %v", time, err)
 		}
 	}
